@@ -7,8 +7,8 @@ An entry describes the code as it was when the entry was written, and is not rew
 things work today, read [docs/architecture.md](../docs/architecture.md). Older entries use
 [older words](#older-words), and cite the [promises](../docs/guarantees.md) by number alone.
 
-[bugs/](bugs) has a file for each bug: how it showed, its cause, its fix and its test. [changes.md](changes.md) lists what changed
-before the first release.
+[bugs/](bugs) has a file for each bug: how it showed, its cause, its fix and its test. [changes.md](changes.md) lists the changes
+in detail.
 
 ## Start here
 
@@ -16,14 +16,16 @@ before the first release.
 2. [write-ahead-log](write-ahead-log.md): why a host has one log, and notices what it loses.
 3. [failure-detection](failure-detection.md): how a dead leader is noticed in 100 ms.
 4. [recorded-membership](recorded-membership.md): why no start trusts its disk.
-5. [cells](cells.md): how a cluster grows without any turn waiting for etcd.
-6. [edge](edge.md): why a client is a cursor, and has no queue.
-7. [transports](transports.md): why the UDP transport is our own.
-8. [standby](standby.md): how a player hides its edge's death.
-9. [snapshots](snapshots.md): how a server that runs no game can serve its state.
-10. [archive](archive.md): when a match may leave its replicas.
+5. [seal](seal.md): why a group that may have lost a turn never plays on.
+6. [cells](cells.md): how a cluster grows without any turn waiting for etcd.
+7. [edge](edge.md): why a client is a cursor, and has no queue.
+8. [transports](transports.md): why the UDP transport is our own.
+9. [standby](standby.md): how a player hides its edge's death.
+10. [snapshots](snapshots.md): how a server that runs no game can serve its state.
 11. [formats](formats.md): how a cluster is upgraded while it plays.
 12. [simulator](simulator.md): how all of that is tested.
+
+Below, † marks an entry that later ones have partly overtaken. Its first line says which.
 
 ## Replication and failover
 
@@ -31,10 +33,10 @@ before the first release.
 |---|---|
 | [groups](groups.md) | Groups are founded on demand, and a match's id names its group. |
 | [batching](batching.md) | How many rooms share a group, and how long the log waits before a sync. |
-| [failover](failover.md) | Elections use our own timers and a fixed order of succession. |
+| [failover](failover.md) † | Elections use our own timers and a fixed order of succession. |
 | [failure-detection](failure-detection.md) | Hosts exchange heartbeats, so a dead leader is noticed in 100 ms. |
 | [slowness](slowness.md) | Timeouts follow measured delays, so that slowness causes no election loop. |
-| [placement](placement.md) | A degraded host costs only itself, and two hosts can found a group. |
+| [placement](placement.md) † | A degraded host costs only itself, and two hosts can found a group. |
 | [cells](cells.md) | A cluster grows by cells, and nothing on a turn's path waits for etcd. |
 | [membership](membership.md) | A process has one view of who is in the cluster. |
 | [identity](identity.md) | Directories, connections and calls say whose they are, and an id has one process. |
@@ -51,17 +53,18 @@ before the first release.
 | Entry | The decision |
 |---|---|
 | [write-ahead-log](write-ahead-log.md) | One frame for each sync and one checksum for each record, so that a loss is noticed and stays small. |
-| [recovery](recovery.md) | A restarted replica asks its peers before it trusts its disk. |
-| [safe-restart](safe-restart.md) | A proof kept in memory lets a host restart beside a dead one. |
-| [recorded-membership](recorded-membership.md) | Foundings, incarnations, invitations and tombstones replace what recovery used to infer. |
+| [recovery](recovery.md) † | A restarted replica asks its peers before it trusts its disk. |
+| [safe-restart](safe-restart.md) † | A proof kept in memory lets a host restart beside a dead one. |
+| [recorded-membership](recorded-membership.md) † | Foundings, incarnations, invitations and tombstones replace what recovery used to infer. |
 | [seal](seal.md) | A group that may have lost a saved turn never closes another. |
 | [issued-ids](issued-ids.md) | A group's id shows that its cell issued it, so no silence can deny its matches. |
 | [hold](hold.md) | After a power cut, a room hears its players before it closes a turn. |
-| [repair](repair.md) | Damaged logs are reassembled from the pieces on all disks. |
+| [repair](repair.md) † | Damaged logs are reassembled from the pieces on all disks. |
 | [formats](formats.md) | One format number versions all that servers store and send. |
-| [archive](archive.md) | A match leaves its replicas only once the archive holds it safely. |
-| [write-once](write-once.md) | Archived objects are never replaced, an accepted loss revives no match, and unreadable is not absent. |
+| [archive](archive.md) † | A match leaves its replicas only once the archive holds it safely. |
+| [write-once](write-once.md) † | Archived objects are never replaced, an accepted loss revives no match, and unreadable is not absent. |
 | [cut-offs](cut-offs.md) | A cut-off is stored beside a result, and ranked when it is read. |
+| [archive-core](archive-core.md) | The archive's decisions are state machines, which seeds reach. |
 | [archive-repair](archive-repair.md) | Archive folders compare their contents and repair each other. |
 | [feed-heads](feed-heads.md) | Hosts tell each other how far the feed has got, so its readers need not list a bucket. |
 | [search](search.md) | A search scans an index that can be made again from the statuses. |
@@ -72,8 +75,8 @@ before the first release.
 | Entry | The decision |
 |---|---|
 | [edge](edge.md) | A client is a cursor into shared turns, and has no queue of its own. |
-| [burst](burst.md) | What happens when 20,000 clients reconnect at once. |
-| [overload](overload.md) | What an edge thread does when it has too much work. |
+| [burst](burst.md) † | What happens when 20,000 clients reconnect at once. |
+| [overload](overload.md) † | What an edge thread does when it has too much work. |
 | [fan-out](fan-out.md) | An edge's unit of work is a room's turn, and the sweep passes over connections that need nothing. |
 | [edge-scheduler](edge-scheduler.md) | One scheduler, one meter and one gate replace 22 mechanisms. |
 | [congestion](congestion.md) | Each edge thread paces its packets by what all its clients lose, and how long they wait. |
@@ -82,26 +85,31 @@ before the first release.
 | [descriptors](descriptors.md) | One budget shares out a process's file descriptors. |
 | [shares](shares.md) | Each API key and each pass has a share of a node, and an order waits for its audit line. |
 | [transports](transports.md) | Our own UDP transport on Noise, compared with QUIC. |
+| [webtransport](webtransport.md) | A browser keeps its WebSocket, and datagrams carry copies of its bytes. |
 | [udp-by-default](udp-by-default.md) | Three holes in the UDP transport are closed, and TLS is tried only when no edge is heard. |
 | [bytes](bytes.md) | Repeating only what a path's losses justify, and shorter headers. |
-| [tls](tls.md) | What TLS costs for each turn, and what was tried to lower it. |
+| [tls](tls.md) † | What TLS costs for each turn, and what was tried to lower it. |
 | [full-cores](full-cores.md) | Why a core missed its bound at 55% busy, and why the cost cannot be halved. |
 | [tail](tail.md) | A group's newest turns stay in its log's entries, and rooms keep no copy. |
 | [comparison](comparison.md) | How two builds' speed is compared, and what spoilt the first comparisons. |
-| [past-measurements](past-measurements.md) | Costs, latency, memory and bursts before the data path was rebuilt. |
+| [past-measurements](past-measurements.md) † | Costs, latency, memory and bursts before the data path was rebuilt. |
 | [tls-records](tls-records.md) | Why TLS records and WebSocket frames are handled without their libraries' buffers. |
 | [prefetching](prefetching.md) | A server loads the memory of sixteen connections at once, since it mostly waits for memory. |
 | [lean-datagrams](lean-datagrams.md) | A turn is sealed in its batch with a kept key, and large turns share acknowledgements. |
 | [raw-sender](raw-sender.md) | An edge may send whole frames through `AF_PACKET` or `AF_XDP`, by routes that it asks the kernel for. |
 | [cold-clients](cold-clients.md) | A client leaves idle sockets alone, and bots are loaded into the cache in groups. |
 | [certificates](certificates.md) | A client says which authority it trusts, so a public certificate locks nobody out. |
-| [client-failover](client-failover.md) | A client acts on silence, and dials other edges in parallel. |
+| [client-failover](client-failover.md) † | A client acts on silence, and dials other edges in parallel. |
+| [one-behaviour](one-behaviour.md) | Both SDKs follow the same scripts of events and actions. |
+| [starved-edges](starved-edges.md) | Moving players off a slow edge helped, but was no cure, and was taken back. |
 | [long-paths](long-paths.md) | A round trip of over 300 ms adds to every wait, and a shorter one changes none. |
 | [asides](asides.md) | New words of a player travel in a form that a released edge ignores. |
 | [standby](standby.md) | A player keeps a second connection, and asks there when a turn is late. |
 | [returning-host](returning-host.md) | A host that returns catches up under a budget, and no wait at an edge is endless. |
 | [pushed-turns](pushed-turns.md) | Survivors push turns to standbys, clients leave dead edges alone, and a lossy path uses both connections. |
 | [jitter-buffer](jitter-buffer.md) | One late turn sets the playback delay, which then drains away. |
+| [api-schemas](api-schemas.md) | Generating the API's schemas and the console's types from Rust. |
+| [engines](engines.md) | How C and C# got all that Rust has, and what phones and Unity need. |
 | [sdk-packages](sdk-packages.md) | What the SDKs make public, how they are packaged, and a real game as a test. |
 | [web](web.md) | The browser SDK is a port, held to the Rust one by shared vectors. |
 | [hidden-tabs](hidden-tabs.md) | In a hidden tab, a worker keeps time for the client and the runner. |
@@ -120,16 +128,19 @@ before the first release.
 | [overflow](overflow.md) | A large audience is shared with the gateways, and then the hosts, of other cells. |
 | [broadcast](broadcast.md) | Passes that do not fit are refused. A larger audience watches immutable chunks through a cache. |
 | [health](health.md) | Health checks and 404s need fresh evidence, and fail closed. |
+| [control-core](control-core.md) | Admission, health, removal and membership are decided in cores. |
 | [one-page](one-page.md) | One alert pages for what players feel, and names the cause. |
 | [forged-snapshots](forged-snapshots.md) | Snapshots are held under their digest, and served only while they are the winner. |
 | [saves](saves.md) | A suspended match's snapshot is in the archive, and its backing in the log. |
 | [upload-rate](upload-rate.md) | A server widens its datagram window for an upload, and a paced TCP is not taken for a queue. |
+| [figures-at-48336d9e](figures-at-48336d9e.md) | The manual's earlier figures, from several commits. |
+| [late-at-peak](late-at-peak.md) | What broke P10 with 80,000 connections, and four failed attempts on the burst. |
 | [traced-bursts](traced-bursts.md) | What the slowest commands of a failover wait for, and what is left. |
 | [peak-load](peak-load.md) | Zones, regions and large matches hold at full size, and the bursts still miss. |
 | [seats](seats.md) | A match has 1 to 250 seats, and one of up to eight keeps its bytes. |
 | [smoothness](smoothness.md) | Clients report their stalls, the leader adds them up, and replicas keep a timeline in memory. |
 | [seats-change-hands](seats-change-hands.md) | One turn divides a seat between its occupants, and signals go through the leader. |
-| [season](season.md) | Results and officials use only the events that shipped clients know. |
+| [season](season.md) † | Results and officials use only the events that shipped clients know. |
 | [endings](endings.md) | One table ends a match, and an outcome is judged at its own turn. |
 | [scopes](scopes.md) | API keys have three nested scopes, and every change is logged with its key. |
 
@@ -137,14 +148,14 @@ before the first release.
 
 | Entry | The decision |
 |---|---|
-| [baseline](baseline.md) | The first measured version, with which later ones are compared. |
-| [cpu](cpu.md) | Where the processor time goes, and the attempts to cut it. |
+| [baseline](baseline.md) † | The first measured version, with which later ones are compared. |
+| [cpu](cpu.md) † | Where the processor time goes, and the attempts to cut it. |
 | [replica-cost](replica-cost.md) | A host reaches its own edges through memory, and wakes half as often. |
 | [joint-thread](joint-thread.md) | The replica thread and the edge stay apart. |
 | [cohorts](cohorts.md) | A host's groups close their turns together, to share syncs and wake-ups. |
-| [small-machines](small-machines.md) | Tuning for one-core machines. |
+| [small-machines](small-machines.md) † | Tuning for one-core machines. |
 | [thousand-machines](thousand-machines.md) | Slow first packets, and a procedure that fits 1,000 machines. |
-| [one-core-runs](one-core-runs.md) | The league on up to 100 one-core machines, which carried 35% of their share. |
+| [one-core-runs](one-core-runs.md) † | The league on up to 100 one-core machines, which carried 35% of their share. |
 | [deployment](deployment.md) | The runbook's commands are run as written, under systemd and in a container. |
 | [build](build.md) | One quick build for trying Ironfield, and one for production. |
 
@@ -163,6 +174,7 @@ before the first release.
 | [instruments](instruments.md) | The load tester reports its own lag, and the simulator runs UDP and fills edges. |
 | [reference-game](reference-game.md) | The demo game is cheap to run, yet exposes any wrong byte. |
 | [audit](audit.md) | What an independent client and checker found under faults. |
+| [one-audit](one-audit.md) | Where each check of the second audit client went. |
 | [first-day](first-day.md) | What tripped up a newcomer who followed the documents. |
 
 ## Older words

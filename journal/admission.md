@@ -127,3 +127,14 @@ bound on latency, which was reached with the cores only 50 to 56% busy.
 
 We mended the capacity, and left admission alone: [cores now hold their bounds until they are 70 to 85% busy](full-cores.md). One sitting then had it stop at 0.80 over UDP, 1.18 with the raw sender and 1.02 over TLS.
 The next had 0.76, 0.88 and 1.12. In those runs the cores were 80% busy, far more than their matches explain. We guess that the bots' retries of refused creates took the rest. To charge more for TLS would have refused matches that faster machines carry.
+
+## The rule for processor time that resulted
+
+Matches also stop when their seats would take 80% of the processor time that would be left. Each node
+measures what its live matches cost on its edge threads, its replica thread and its cores together, leaving out spectators, handshakes
+and peaks of under five seconds. An edge thread that is short of packets counts as full.
+A dead machine's clients count twice on the cores, since they must reconnect. So matches stop at 60% of the remaining cores in a cell of
+three machines or zones, 67% in one of five and 73% in one of ten. In a cell of three they also stop at 75% of the edge threads.
+
+Until its player has played for five seconds, a seat is charged an estimate, or the measured cost if that is more, so matches count before their players come. The estimate for a turn is 16 µs over TLS or WebSocket,
+14 over UDP and 11 if every edge has the raw sender, weighted by what the cell's clients use. A turn counts once for every 47 seats of its match, which is about a packet of inputs.

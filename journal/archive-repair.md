@@ -86,3 +86,22 @@ Writes and repair now choose by one rule, in `crates/core/archive/src/spread.rs`
 | And in a cell of two zones? | With two machines, while the other zone is down | Waiting would fill the disks for as long as the outage lasts, and make nothing safer |
 | Is a silent or full host asked? | For a second zone, not for a third | Each write would wait for a timeout, and one full zone would stop all repair |
 | Are surplus copies deleted? | No | Repair that never deletes cannot lose a file to a wrong answer |
+
+## When a host waits for an operator
+
+**An empty folder** is filled from the others, and is then marked. It waits for an operator instead if the others may lack something:
+
+- Another folder is empty too, so both may only be unmounted.
+- Another host's loss was accepted before its objects had been found elsewhere. Until they are, the feed does not end while that host is silent.
+- Another host is on a backup or has lost its data directory, and the two have not compared folders since.
+
+**An old folder** is noticed because a host counts its writes both there and in its data directory. It is treated as an empty one, except that it goes on archiving
+beside a second, as long as some host has its own. A running host that finds its folder on another volume waits a minute for its own before it marks that one.
+
+**A host on a backup** gives no 404 until it has heard every host that is not lost. If another is old too, or if it may have had last copies, it also waits for an operator.
+
+**A folder whose loss was accepted** may come back with last copies. It is read only once the other hosts have recorded it.
+A host asks them about that before it serves a match, so one that was only frozen hears of its loss in time.
+
+**A bucket** may have been moved while a host was away. So a host uses it only once it has heard another since its start, and gives a 404 or
+the end of the feed only if most of the machines that are not lost have just answered it.

@@ -1,5 +1,7 @@
 # The archive and the feed
 
+*Partly overtaken. Objects are now written once, and folders repair each other: see [write-once.md](write-once.md) and [archive-repair.md](archive-repair.md).*
+
 **The problem.** Replicas let go of a match once it is archived, so from then on the archive alone
 keeps P18. S3 can. The default, a folder, may be on the very disk that dies next, and nobody tells us
 whether the hosts share it.

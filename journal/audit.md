@@ -4,7 +4,7 @@
 misreading of a promise could be in the server and in its checks alike. A reviewer who had written none
 of it listed the promises ([docs/guarantees.md](../docs/guarantees.md)), wrote a client from the
 documents alone, and recorded a cluster under load and faults:
-[`audit/independent`](../audit/independent/README.md).
+`audit/independent`, whose checks are [now part of the check of the promises](one-audit.md).
 
 ## What is run
 
@@ -1067,7 +1067,7 @@ Nobody else has checked them yet.
 - (c) Four players waited 2.2 to 2.5 s. The script had put their own edge first in their lists, so each dialled the edge that had just sent it away, against
   [the protocol](../docs/protocol.md#9-failover). Without that, the longest wait was 1.5 s. Seeds 711 and 712 moved no player to the lossy host, and 711 timed matches and not players.
 - (d) A host that was restarted on a disk which gave EIO said so and exited, until the errors had stopped. The scenario now allows that one exit. These two runs had three hosts.
-- (e) Creates that were retried after their groups had been disbanded got a 503, of which [the runbook](../docs/runbook.md#two-timers) warns. That scenario now retries only those of live matches.
+- (e) Creates that were retried after their groups had been disbanded got a 503, of which [the runbook](../docs/api.md#errors-and-retries) warns. That scenario now retries only those of live matches.
   The 503's message, "the cell has too few working hosts", is misleading.
 
 The first run of `transfers` also killed every host beneath a download from the gateway. That showed nothing, since the gateway already had the whole file, and it was taken out.
@@ -1091,7 +1091,7 @@ No turn forked, none was lost that the script had not destroyed, and no answer w
 Three scenarios were made stricter first, the first two because another review had found them too loose.
 
 - `settings` had dropped every retry and clash for a match that had ended, so a second match would have gone unseen. It now sends them. It excuses only
-  [the runbook's 503](../docs/runbook.md#two-timers), and only once a healthy cell no longer lists the group: here for 155 of 164 matches. When a late answer was altered to name another match, Q4 broke.
+  [the runbook's 503](../docs/api.md#errors-and-retries), and only once a healthy cell no longer lists the group: here for 155 of 164 matches. When a late answer was altered to name another match, Q4 broke.
 - `given-up` gave up any group that a 503 named. Q27 now breaks unless all of that group's matches had been written off. Four groups were named here.
 - `mixed` allows a host to exit if its disk gives EIO as it starts. The status must now be 2, and [the runbook](../docs/runbook.md#a-node-that-is-refused) says so. That happened nine times here.
 
@@ -2025,3 +2025,48 @@ An independent review read these changes, tried them as a cheat, and repeated th
 
 The changed checks of forgeries, Q10, Q15, Q24, timelines, departures, pairs and pushed crowds are as strict as before, or follow a documented change. Two are laxer: `fleet` with deaths 75 s apart,
 and the test of a slowly emptied bucket, which may now give `accept-archive` twice.
+
+## The archive's and the control plane's cores, at 1ab0fb6f and 226cf834
+
+An independent review read these changes and the shortened documents, listed Q134 to Q142, [ported the second client's checks](one-audit.md) and added `seats`. Each scenario had
+its own process session, and the machine's load was 10 to 130 on 32 cores. No turn changed in any run.
+
+| Commit | Seed | Result |
+|---|---|---|
+| 87b5f17e | 4101 | 55 of 59 held. **`reboot` broke P8** (A6), **and so did `lossy-host`** (w). **`seven` broke Q1** (u), **and `large-cell` P10** (x). Stalls set aside 931 late turns and inputs |
+| 6de3352a | 4102 | 18 scenarios, after the archive's fixes. 17 held, and **`fleet` broke Q130** (y). Stalls set aside 170 |
+| **1ab0fb6f** | 4201 | **58 of 59 held. `reboot` broke P8** (A6). Nothing was set aside, every promise in the table but P20 had cases, and the checker missed none of `doctor`'s alterations |
+| **226cf834** | 4401 | After two more fixes, at a load of up to 350. **57 of 59 held. `reboot` broke P8** (A6), **and `mixed` Q2** (z). Stalls set aside 209 |
+
+- (u) Again. Host 3's loss was accepted while host 5 rebooted, and host 3 was wiped 2.3 s after its return.
+- (w) An edge whose paths to the other servers lost 60% of their packets kept a player for 2.7 s after its last turn, and then sent it away. The player waited 2.9 s, and nothing stalled for over 150 ms. (r) may have been the same.
+  The edge's wait for a leader starts again whenever its feed changes state or its link stops failing, which a few packets could cause. That was read from the code, and not traced. It is the known issue `lossy-edge-keeps-players`.
+- (x) The recorder was stalled for nine of the ten seconds in which one match's players joined. Stalls do not excuse that kind of breach.
+- (y) The scene asked a random node whether the stopped gateway had left, and drew the gateway. It now asks a host.
+- (z) A host's descriptors were taken away 0.1 s into its start. It exited with status 2, and its next start worked. No page allows that exit, so it is the known issue `no-descriptors-at-start`.
+
+**Earlier failures.** (v) was the scene's. Seed 3103 draws host 9, which started 0.4 s after the cut. In that record, searches at hosts 7 to 9 reached cell 0 throughout, and none at the older nodes of cell 1 did.
+The scene now asks every node outside the cell. One that is new must list a live match of that cell, or name the cell.
+In (t) the servers kept to the guarantees, and the audit's backend did not follow season.md. Its reissues now have a key and a generation, so the limit is still 30 s. `strangers` has those without.
+A run may now take 600 s and not 420, since `fleet` takes 330. That is no promise's limit.
+
+| Other runs | Result |
+|---|---|
+| The eight new scenarios and `regions`, at a02fbb64 with seed 4001 | Seven held. `pairs` broke Q24, since the load tester gave up in its outage of 75 s, so the load now ends before that. `seats` crashed for want of a bucket to cut off |
+| `pairs` and `seats`, with seed 4002 | The first held. `seats` broke Q18, since its client named version 1 with a ticket of version 2 |
+| Four copies that were altered to break their own checks, with seed 4003 | Each was caught: P1, P19, Q13, Q17, Q25, Q44, Q51, Q80 and Q135 to Q137. The other new checks were not seen to fail |
+| Six scenarios and `doctor`, at a37b1116 with seed 4004 | **`large-cell` broke Q4,** and the rest held. A host made a match as it lost power, and the retry came 0.2 s after the key group's seal. The guarantees have that limit, so the checker now allows one spare match in just that case |
+| Seven scenarios on a debug build of 0569ef8a, which asserts the cores' invariants, with seed 4005 | Held |
+| A cell is filled, loses its lowest host, and is emptied, at a02fbb64 and 87b5f17e. Its script is not kept | Both took 60 to 62 matches each time, refused the rest, and answered retries and a seat's pass |
+| `lossy-host`, at a02fbb64 with seeds 4301 to 4303 | Held, with waits of up to 1.7 s. So (w) is not shown to be old |
+
+**The documents.** No promise of the guarantees became weaker, and no upgrade step was dropped. Several smaller limits were, and are back.
+
+**Changed checks.** The SDKs' scripts are stricter than the tests that they replace, whose TypeScript half was compared only by title. The test of an emptied bucket again allows one `accept-archive`. The simulator's five new allowances are narrow, and follow
+the documents. These are laxer, and each was changed after a failure:
+
+- Q4 across a seal, as above.
+- `bystander_command_p99_ms` now fits its definition, which made it 18 to 26 ms lower. Earlier figures compare with `unstalled_command_p99_ms`.
+- `scripts/wire --live` has no players who joined before it measures, which is the case that disagreed.
+- `scripts/wire` keeps a crowd's bots off the cores that take their interrupts. So the known issue of 80,000 connections was closed with no change to the servers.
+- The archive's oracle excuses more denials after a blank host is given a backup of its folder. `archive-backup-unnoticed` grew to match.

@@ -1,5 +1,7 @@
 # The baseline
 
+*Partly overtaken. The data path has since been rebuilt: see [fan-out.md](fan-out.md) and [replica-cost.md](replica-cost.md). [docs/performance.md](../docs/performance.md) has the present figures.*
+
 The first version that ran `workloads/steady.toml` is commit `df3707c`, tagged `baseline`. Later versions
 are measured against it. Nothing had been tuned.
 

@@ -1,5 +1,7 @@
 # The burst
 
+*Partly overtaken. For the later bursts, see [peak-load.md](peak-load.md) and [traced-bursts.md](traced-bursts.md).*
+
 **The problem.** In `burst.toml` a machine with 3,000 rooms and 20,000 clients dies silently, and no other
 match may notice. Servers and 82,000 bots share one 32-vCPU machine.
 

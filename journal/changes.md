@@ -1,8 +1,69 @@
-# Changes before the first release
+# Changes in detail
 
-This was the changelog up to d10dfc9b. Each entry names the commits that made the change, and the newest come first.
+[The changelog](../CHANGELOG.md) has the main changes and every upgrade step. This entry has the rest, newest first.
+
+## Since d10dfc9b
+
+### Recovery
+
+- A host whose disk hangs no longer stops the groups that elect it, and idempotency keys are repaired from the pieces on several disks.
+- `accept-loss` no longer lets a group go on without a turn that it may have lost. The group stands still until `accept-damage`
+  [seals it](../docs/runbook.md#damaged-disks), which cuts its live matches off, or forgets the key group's idempotency keys.
+- After a power cut, a match is [held](../docs/protocol.md#holds-and-cut-offs) until its players are back. It is cut off if one has had a turn that the hosts lack.
+- A match whose group no disk has gets a 503, and no 404, until `accept-damage`.
+- Turns are reported lost only after their hosts have been asked again.
+- No command is needed when two machines that booted on empty volumes get their own back, or when a new host meets an empty group.
+- A wiped host no longer joins the cell of a stray directory, and a running host replaces a deleted restart marker.
+
+### Matches and the API
+
+- A match has 1 to 250 seats. Above eight, more than half of the seats decide a pause, and older SDKs are refused with `BadVersion`.
+- [Seats can be open and change hands](../docs/seats.md). A backend can start a match early, and put its own inputs in a turn.
+- [`suspend`, `save` and `fork`](../docs/saves.md) save, resume and rewind a match. One that has recorded turns waits for a player who is loading them.
+- Any number of viewers can watch a [broadcast](../docs/broadcast.md) through a cache or CDN. Spectators' passes that a cell has no time for are refused.
+- After [a desync](../docs/desyncs.md), the API and the console name the part that differs and give each side's state. An outvoted client reloads and plays on.
+- [`GET /v1/search`](../docs/api.md#finding-matches) and the console find live and archived matches. Every `search` ignores letter case, and finds a seat's former occupants.
+- A match's [timeline](../docs/api.md#a-matchs-timeline) shows why it lagged.
+- The feed takes `wait`. With a bucket it is cheaper and quicker, but its end, like a 404, needs most of the cell's machines.
+- Cells have a `region`, which a create can name. `GET /v1/cells` and `admin health --all` show every cell's health and room.
+- A closed, added or retired cell no longer slows or fails creates. A dead one fails only [its own keys](../docs/api.md#errors-and-retries), at once.
+- An ended match stays on its replicas for an hour if a client has read it too slowly.
+- JSON may have `2.0` for 2, and `null` for a field that is left out. A refusal names its field.
+- A WebSocket request may have 16 KiB of headers and cookies, and every refusal gives its reason.
+
+### SDKs
+
+- A game can send [signals](../docs/guide.md#signals-newcomers-and-the-backend) to chosen seats, and read each seat's ping and lag. It is told when a match is suspended or cut off.
+- A player who restarts gets a snapshot of any size, if another can upload it. Uploads are about twice as fast over UDP and on long paths.
+- A laptop that wakes no longer takes the seat from a game that was started since. `renew` refuses a pass for another match or seat.
+- A player whose `leave` crosses its dropped rival's return is no longer the quitter, and a late outcome confirms its match.
+- Players join and stay on paths with a round trip of seconds. Browsers behind one proxy fail over within 2 s.
+- In Rust, C and C#, a spectator whose first edge is slow to connect tries the next after 250 ms.
+- A frozen player is dropped `drop_after_s` after it was last heard.
+
+### Operating a cluster
+
+- One alert, `PlayersSuffer`, pages for whatever players feel, and names the cause. Health's problems have stable names, each with [a remedy](../docs/runbook.md#alerts-and-problems).
+- `admin decommission` [takes a host out](../docs/maintenance.md#decommissioning-a-host), and its id can be used again. A gateway leaves its cell when it is stopped, or after 60 s of silence.
+- There is a [Helm chart](../deploy/helm/README.md). `admin drain --wait` waits until a node can be spared, and `/readyz` until a restarted host's replicas are current.
+- A cell in [three zones or nearby regions](../docs/install.md#zones-and-regions) keeps room to lose one. Standbys and the archive's copies span zones.
+- etcd may have authentication. A new cell takes no match until etcd lists it, and no longer takes an emptied etcd for a new one.
+- A bucket may have a lifecycle rule, lack `DeleteObjects`, or be behind a slow link. One that has never worked fails `health`.
+- When a loaded machine dies, its players are back sooner and other players wait less. Players learn the address of a node that restarts elsewhere.
+- Standbys over TLS may use all of an edge's spare descriptors. Over UDP they no longer count against `connections_max`, and a node takes about 1.3 times that many.
+- `--udp-sender raw` or `packet` about halves the kernel's time for each UDP packet sent. It [needs a privilege, and bypasses the firewall](../docs/datagram.md#the-raw-sender).
+- Matches take less memory, and a host's own players get their commands back about 5 ms sooner. `--edge-tick-us` delays turns only at a gateway.
+- Admission charges new seats by their transport, and `--admit-all` turns it off for measuring.
+- Hundreds of thousands of keyed creates in an hour no longer stall a host.
+- Nodes on one kernel count as one machine unless `machine` says otherwise. `health` fails if that leaves two.
+- Data directories, archive folders and new keys folders are closed to other users.
+- Keys, certificates, settings, workloads and traces may have byte order marks, or be UTF-16. A trace's columns are found by name.
+- A node refuses to advertise an address that nobody can dial, and warns of small UDP buffers.
+- A core carries [about 1.5 times the matches](../docs/performance.md#matches-on-a-core), and twice as many with the raw sender. A match takes less memory.
 
 ## Up to d10dfc9b
+
+This was the changelog up to the first release. Each entry names the commits that made the change.
 
 The sections down to "The league" are fixes of what independent reviews found at 523b1cd. Each has [a file in the journal](bugs).
 Together they cost no processor time that we could measure. In alternate runs of `steady.toml` on a quiet machine, a match-turn took 83.7, 63.8 and
@@ -391,7 +452,7 @@ so one run missed the workload's aim of 130. A whole run took 61 to 79 s, agains
 
 - An edge whose network is full [paces its UDP packets](../docs/datagram.md#congestion), stops its duplicates and tells its clients
   to wait, so a cell recovers when the load falls. `ironfield_edge_congested_threads` and `ironfield_edge_packet_limit` show it.
-- Traffic between servers is marked with DSCP 20, for [networks that can send it first](../docs/runbook.md#a-congested-network).
+- Traffic between servers is marked with DSCP 20, for [networks that can send it first](../docs/install.md#priority-for-servers-packets).
 - A UDP client that is catching up at a full edge is no longer left in silence, which made it dial again and again.
 
 ### Admission

@@ -1,10 +1,12 @@
 # How a client gets past a dead edge
 
+*Partly overtaken. Players now also keep a second connection: see [standby.md](standby.md) and [pushed-turns.md](pushed-turns.md).*
+
 **The problem.** A player may wait one period + 2 s for a turn, and an election needs most of that when
 the edge was also the leader. A machine that loses power sends no reset, and a frozen one even completes
 TCP handshakes, so neither an open socket nor a successful `connect` says anything.
 
-**What the SDK does** (`crates/sdk/rust/src/route.rs`). After `silence_ms` + 50 ms + the round trip + four
+**What the SDK does** (`crates/sdk/rust/src/route/`). After `silence_ms` + 50 ms + the round trip + four
 times the jitter, it dials the next edge, and another every 250 ms until one says anything. It keeps the
 old connection until a new one is welcomed, so a false alarm costs a handshake and no turn. That is what
 lets the limit be tight.

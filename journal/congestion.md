@@ -127,6 +127,32 @@ second had more time at each step. An edge that is behind puts several turns in 
 Over TLS nothing is paced, and the scheduler alone bends the cell. With `scripts/congestion time --transport tls`, in one run, 85% of commands were in time at
 1.4 times capacity and 52% at twice. All were in time again in the first second after the load fell.
 
+### It misses at 1ab0fb6f
+
+The row `short-of-time` had 80.8% and 78.8% of commands in time on a quiet machine, against its bound of 90%. It had 99.4% at 35b17e1.
+To find out why, a copy of the script ran two builds side by side, on four cores each, and could fix the hosts' share of time. The rest of the machine was very busy,
+and each run was made once. Two more pairs are left out, because other work ran on the hosts' cores and commands were late even at 0.7 times capacity.
+
+| Pair | Build | Cores needed | Share at the step of 1.4 | In time, % | Suspicions |
+|---|---|--:|--:|--:|--:|
+| The script's own shares | d10dfc9b | 0.52 | 0.37 | 98.5 | 4 |
+| | 1ab0fb6f | 0.44 | 0.31 | 65 | 34 |
+| Equal shares | d10dfc9b | 0.52 | 0.29 | 71 | 31 |
+| | 1ab0fb6f | 0.44 | 0.29 | 86 | 40 |
+| Shares swapped | d10dfc9b | 0.56 | 0.31 | 55 | 30 |
+| | 1ab0fb6f | 0.48 | 0.37 | 66 | 19 |
+| 1ab0fb6f without LTO | The earlier rule for pairs | 0.45 | 0.31 | 40 | 38 |
+| | Its own rule | 0.49 | 0.31 | 32 | 46 |
+
+- **By the row's measure it is a regression. With equal time none showed.** The share follows a build's own cost, so a build that is 15% cheaper gets 15% less.
+  That may not be all of it: 1ab0fb6f missed with the larger share too, and its runs differ by more than the builds do.
+- **Probably the saving came out of what overload used to save.** The edge and replica threads now get a core 1,400 times a second without a limit, and did 2,500 times.
+  At a share of 0.29 both builds are down to about 1,200, and cost the same. The pauses themselves wake every idle thread, which takes about 0.06 cores in either build.
+- **The earlier rule for pairs does not mend it,** though that pair was noisy even without a limit. The definition of a smooth minute plays no part, since the row counts commands.
+- **Every miss had many wrong suspicions of hosts.** Whether they cause the lateness or only follow it was not traced. That is the next place to look.
+
+Neither the code nor the row was changed.
+
 ## What is left
 
 - A jump to 1.4 times capacity costs about three bad seconds, and a jump to twice capacity more than eight.
@@ -135,3 +161,32 @@ Over TLS nothing is paced, and the scheduler alone bends the cell. With `scripts
 - An outage still counts as loss if it is under 50 ms, or spares some clients. One client that lies about its
   acknowledgements can hide an outage of the outbound direction alone.
 - The limit counts packets. A link that is short of bytes gains less when turns share a packet, and was not measured.
+
+## The rules that resulted
+
+**The evidence.** Clients report how many packets they have missed, and their acknowledgements show how long packets
+waited in queues. The thread adds these up in samples of at least 600 packets. No client may supply more than 12 of
+those, and a connection supplies none in its first second, or once it has been sent `Bye`.
+So a liar cannot throttle an edge, and a thread with fewer than 50 clients is never limited.
+
+| The thread takes itself for congested when | Because |
+|---|---|
+| 10% of packets are lost, and 40% of clients have lately lost one | Bad paths lose less, or are few |
+| Loss has risen, and packets wait 50 ms longer than usual | A queue is overflowing |
+| It has a limit already, and most clients' loss has risen or packets wait 20 ms longer than usual | The limit has grown too far |
+
+That last wait is judged from as few as 200 packets, so that the limit is cut before the queue overflows.
+
+**An outage is not evidence.** A bottleneck keeps passing some clients' packets. When nobody's get through for 50 ms, and for
+1.5 times the usual gap, the thread leaves out each client's report that spans the gap. It does so for each direction, and dates
+its own packets by when it sent them, so an outage shows even while the thread still hears its clients. Loss that goes on
+afterwards counts from each client's next report. A gap ceases to be an outage if later reports show packets that got through in it.
+
+**The limit.** The thread then pauses until the queue has drained, and limits its packets to 87% of what was getting
+through. Connections wait in one queue and send all that they have when they reach its front, so turns share packets and
+none is lost. The limit grows again, slowly at first, and is lifted at four times the use. It is never under a third of
+the demand, so a cell that is more than three times over capacity still loses packets.
+
+**Being short.** A thread is short while its limit holds turns back, while its clients' packets are being lost on the way
+in, and when it has not caught up with its work for 500 ms. It says so in every packet. Both ends then stop their duplicates
+and forget their losses, and the SDK waits 600 ms longer before it asks its standby or moves to another edge.

@@ -1,5 +1,7 @@
 # Trying to cost no more than 1.3 bare relays
 
+*Partly overtaken. The data path has since been rebuilt: see [fan-out.md](fan-out.md) and [replica-cost.md](replica-cost.md). [docs/performance.md](../docs/performance.md) has the present figures.*
+
 **The problem.** At 1,250 matches a match-turn cost about 1.6 times what a bare TCP relay's does. **It still does.**
 
 ## Where the time goes

@@ -1,5 +1,7 @@
 # Failover: who stands, when, and when the next turn may close
 
+*Partly overtaken. Hosts now notice a dead leader by their own heartbeats: see [failure-detection.md](failure-detection.md).*
+
 **Problem.** A silent failure may cost a player 2 s, with an aim of 500 ms, and a fault-free evening must
 have no election. That budget covers noticing, electing, reopening feeds and the next turn.
 

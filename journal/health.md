@@ -15,7 +15,7 @@ that never existed. These have one cause: each answer was drawn from an absence 
 | Let each host keep a "healthy" flag | Rejected. A flag can be old, and no one host sees whether a group has three current replicas. |
 | **Ask every member anew, and require evidence for each part** | Chosen. It costs one round of calls, which the old answer made too. |
 
-The checks are pure functions in `crates/server/api/src/health`, and their tests take one piece of evidence at a
+The checks are pure functions in `crates/core/control/src/health`, and their tests take one piece of evidence at a
 time from a sound cell. A replica is current only if both it and its leader say so. A group in an
 election loop has a leader most of the time, so replicas count the elections of the last 30 s; three are
 a loop. Health therefore stays red for up to 30 s after a loop ends, and after a start until the host

@@ -1,5 +1,7 @@
 # The runs on one-core machines
 
+*Partly overtaken. The league now runs on two cores a machine: see [thousand-machines.md](thousand-machines.md).*
+
 This was the report on the league until it moved to [two cores a machine](../docs/league.md). It describes the code of its time.
 
 The goal of P20 (league scale) is 300,000 matches on 1,000 one-core machines. **That goal has not been reached.** One

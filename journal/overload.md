@@ -1,5 +1,7 @@
 # What an edge thread does when it has too much to do
 
+*Partly overtaken. One scheduler has replaced these budgets: see [edge-scheduler.md](edge-scheduler.md).*
+
 **Problem.** After a host dies, a surviving edge thread has a third more players, and 1,300 of them arrive within a
 second. It must let them in before P8's 2 s are up, and keep its own players within P10's 250 ms. In `burst.toml` the
 threads are two thirds busy with turns alone, and over TLS more than three quarters. [burst.md](burst.md) has the whole runs.

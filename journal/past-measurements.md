@@ -1,5 +1,7 @@
 # Past measurements
 
+*Partly overtaken. The data path has since been rebuilt: see [fan-out.md](fan-out.md) and [replica-cost.md](replica-cost.md). [docs/performance.md](../docs/performance.md) has the present figures.*
+
 These runs were made before the data path was rebuilt. [docs/performance.md](../docs/performance.md) has the present figures.
 
 The unit of cost is the **match-turn**: one turn of one five-player match, saved on three replicas and sent to

@@ -1,5 +1,7 @@
 # Recorded membership: who is who is written down
 
+*Partly overtaken. Eras are gone, and a group that may have lost a turn now stops: see [seal.md](seal.md) and [hold.md](hold.md).*
+
 **Problem.** An independent review forked matches on real processes in three ways, and found two more in which matches waited
 beside an intact majority.
 
@@ -110,3 +112,17 @@ made it a test. The sweep's profile had assertions switched off, and now has the
   and not one. An operator switches off a founder whose disk is full, and a machine has only one lasting fault.
 - **The drawn seeds say nothing about twins.** With the check of incarnations taken out, none of 1,000 `--churn` seeds fails. A scripted
   partition, a story and the model do catch that.
+
+## Details of the rules that resulted
+
+Learners are not asked, so the entry that promotes one carries the leader's register. A voter that has just been removed is
+still asked, until a second entry has been committed without it and it can no longer be elected.
+
+**Holds.** If no majority was current, every disk may be a backup, and only the players can tell. The replica then takes a new term and saves it as `hold_from`. Answers and votes
+carry that, and a leader whose log has no hold of that term or a later one logs one before it serves anything. Edges drop their cached turns, and each live room
+hears how far its players have got before it [plays on or is cut off](../docs/protocol.md#holds-and-cut-offs). Meanwhile it serves only the turns that were known to be committed
+before the election. A held room also asks the archive, in case its match has ended ([journal/hold.md](hold.md)).
+
+**Losses.** Surveys do not wait for a host whose loss an operator has accepted. Hearing it again withdraws that. But a group that has recovered
+without it saves the fact beside `hold_from`, and takes its disk for a wiped one until it has copied the group's log. A recovery that
+holds also skips a random number of terms, so that no entry or segment gets the name of one that backups undid.

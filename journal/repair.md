@@ -1,5 +1,7 @@
 # Repair: damage on several disks at once
 
+*Partly overtaken. Eras are gone, and a group that may have lost a turn now stops: see [seal.md](seal.md) and [hold.md](hold.md).*
+
 **Problem.** An independent review killed all three hosts, flipped one bit at a different place in each
 log, and started them. Each replica cut its log at the hole, the longest stump won the election, and 38
 to 131 turns that players already had were written anew (P2). No turn had lost more than one of its three

@@ -1,5 +1,7 @@
 # Results and officials
 
+*Partly overtaken. One table now says when a match ends: see [endings.md](endings.md).*
+
 ## The problem
 
 An independent review tried Ironfield as a studio would, and could not run a ranked league on it. A result had

@@ -508,13 +508,13 @@ That caught one regression within ten minutes: with a leader's sync put off, 177
 | 727245 of `plain,backups,officials` (ebda07cc) | Apparently backups undid a reissue. | [A known issue](../docs/known-issues.md#backup-revives-a-pass). |
 | 727779 of `plain,departures,losses,forget` (ebda07cc) | Apparently a host that was removed while frozen took up its old log beside two other old disks. The group's three real members were wiped or restored, or off and accepted as lost. | Outside the model, [as it reached none that knew](../docs/known-issues.md#lost-hosts-run-on). |
 | 261 of the same mix (near 13fb119d) | Apparently every log of a group was lost. A backup brought one back between the hosts' answers and the command to remove that host. | Outside the model: the answers were true when given. |
-| 731292 of `plain,losses,forget` (833cc0b9), and apparently 181 of `plain,forget` (near f2328657) | Two logs were lost, and the only sealed replica was a round trip of 1.3 or 2 s away for good. An edge takes such a host for silent most of the time, and sends a player away after 1.5 s. So players never heard of the cut-off. | Open, and outside the model: it takes three faults. |
-| 727230 of `churn,viewers` (ebda07cc) | A timeline had a stall of 257 ms in which a client got five turns. Apparently the leader waited for its segments while a follower relayed them. | Open. |
+| 731292 of `plain,losses,forget` (833cc0b9), and apparently 181 of `plain,forget` (near f2328657) | Two logs were lost, and the only sealed replica was a round trip of 1.3 or 2 s away for good. An edge takes such a host for silent most of the time, and sends a player away after 1.5 s. So players never heard of the cut-off. | [Fixed](bugs/a-distant-sealed-replica-was-never-waited-for.md). |
+| 727230 of `churn,viewers` (ebda07cc) | A timeline had a stall of 257 ms in which a client got five turns. Apparently the leader waited for its segments while a follower relayed them. | Open, as `relayed-stall`. A story now shows that cause. |
 | 721045 and 722009 (abe07467), 723127, 723250, 723386 and 723390 (c6cdbc45), 724226, 724968 and 725313 (798aed93) | A timeline had a stall in which turns had closed. | Not traced one by one. None has come in this form since e249cfd9. |
 | 0 and 38 of `plain,gentle,gray,desyncs`, 155 of `upgrade,viewers` | They failed the timeline's check too. | Not traced. They pass on ebda07cc. |
 | 235 of `plain,departures,losses,forget` (near 409dab94) | A spectator waited on an archived match. | Not traced. It passes on 409dab94 itself, and no log was kept. |
 | 733852 of `late-votes,viewers` (f1f2901d) | Two forgers of eight seats reported first, and so were a flag's majority. Clients that replayed it missed that a later flag had overturned it, and reloaded again and again. | [Fixed](bugs/a-joiner-believed-an-overturned-flag.md). |
-| 738259 of `churn,departures` (6ba0290c) | Host 1 was removed while frozen, and was alone up after a power cut. A probe showed that only it recorded host 3's removal. It then heard of its own and was emptied, so the cell never knew, and an operator took host 3 back. That had no replica, and joined as a learner. | [A known issue](../docs/known-issues.md#found-by-a-review-with-no-test-yet), `removal-forgotten`: the API too asks only the hosts that answer. |
+| 738259 of `churn,departures` (6ba0290c) | Host 1 was removed while frozen, and was alone up after a power cut. A probe showed that only it recorded host 3's removal. It then heard of its own and was emptied, so the cell never knew, and an operator took host 3 back. That had no replica, and joined as a learner. | [A bug](bugs/one-host-alone-recorded-a-removal.md), now fixed. |
 | 742161 of `plain,departures,losses,forget` (61141e31) | A probe showed that two removals were recorded only by hosts 1 and 3. Both disks were then rolled back. | Apparently the same issue. |
 | 735191 of `plain,forget` (2a2d2fa8) | Apparently as in 628760. One host was frozen, one lost its log, and the third was wiped, rebooted and then given a backup, which its marker lets pass. | Outside the model. The check is wrong, and unchanged: `note_rollback` takes every marker that proves nothing for one that exposes the backup. |
 | 736277 of `upgrade,forget` (2a2d2fa8) | One host was destroyed, and the others lost their logs. A probe showed that `init` then founded a new cell, which takes the newest format at once since 726314. | The check is wrong, and unchanged: it still waits for the old cell's hosts. |
@@ -525,3 +525,50 @@ That caught one regression within ten minutes: with a leader's sync put off, 177
 | 740123 of `plain,backups,officials` (d31d3262) | Just after every disk was restored, a `Resume` was refused because another command had come first. | Not traced. |
 | 733324 of `churn,departures` (f1f2901d) | A timeline had a stall of 208 ms in which a client got four turns, much like 727230. | Not traced. |
 | 738115 (6ba0290c) and 742486 (61141e31) of `restarts,upgrade,snapshots` | A panic, with the same message as seed 13 of `--upgrade`. There, a leader sent pings to an edge that had just closed, in a cell that used format 1. | Fixed in 18185ba2. |
+
+## The sweep from 800,094
+
+12,000 seeds of `--all` ran on a02fbb64, and six failed.
+
+| Seeds | What really happened | State |
+|---|---|---|
+| 805233 and 810349 | The checks were wrong. | Corrected in fe9963cf. |
+| 809307, and the older 734343, 739579 and 740123 | The checks were wrong. In 740123, backups had undone a pause. | Corrected in 8c5a8348. |
+| 800969 | It got past its corrected check. The match then stayed loading, apparently held. | Not traced further. |
+| 807990 | Apparently no seat confirmed a held log. | A stated limit. |
+| 805337 | A spectator of a match of 250 seats, at the edge of a host that could not be dialled, was about a second too far behind. | Not traced further. |
+
+## The sweep from 900,000
+
+100,000 seeds of `--all` ran on 1ab0fb6f, and **38 failed.** Two of them pass since 226cf834. No check was changed, and the sweep was not repeated on that fix.
+None reported a changed turn or a second result. But a run ends at its first failure, and the checks allow a changed turn after unnoticed backups that no returning player exposes.
+
+These causes are **confirmed,** as far as each row says, by a fix or a probe.
+
+| Seeds | What really happened | State |
+|---|---|---|
+| 905015 and 989615 of `churn,departures` | **A voter was removed.** Its group had no leader, and was judged by an old list of members. | [Fixed](bugs/a-former-members-list-let-a-voter-be-removed.md). |
+| The probe of 905015 | The host that was cut off still took the dead one for empty, though four others knew better. A story shows that with two wiped disks this gives up a group's last log. | [A known issue](../docs/known-issues.md#last-seen-empty). |
+| 955485 of `upgrade,forget` | **A wrong answer.** A restarted client joined a match that was cut off, and was told that its input was saved. The turn held an earlier run's input of that number. Why it reused the number is not traced. | Open, as `false-ack-after-cut-off`. It takes a seal. |
+| 942707 of `churn,damage,officials`, 944907 of `plain,losses,forget` | A spectator of a sealed group was told that turns are lost. When the check looked, only one replica was left, with a short log. | Whether the answer was true is not settled. |
+
+The rest were **only read from a log.**
+
+| Seeds | What apparently happened | State |
+|---|---|---|
+| 971793 of `churn,forget` | It looks like 944907. | Not settled. |
+| 944759 of `plain,backups` | All three logs were damaged, and the group was sealed. A match was denied, and 47 ms later archived as cut off with no turns. | Open, as `denied-before-cut-off`. |
+| 915204 of `restarts,forget,losses` | Two disks were rolled back, and both hosts accepted as lost. One took up a log that lacked four entries which it had acknowledged. The run ended before any election, so it does not show whether a hold followed. | Outside the model, and not settled. |
+| 951358 and 977631 of `plain,departures,losses,forget` | A host held nothing, and was given an old disk just before its removal, much as in seed 261. A probe showed that peers still took it for empty. | Outside the model: other disks were harmed too. |
+| 982942 and 997042 of the same mix | In the first a host was removed though a group counted on it. In the second a removed host took part from its old disk, as also in seed 238. | Not traced. They still fail on 226cf834. |
+| 949138 and 949373 of `restarts,forget,losses` | A match was denied after its group had been rolled back. In the first it was created after a hold. | [A known issue](../docs/known-issues.md#match-after-backup-denied), which is a guess for the second. |
+| 910827, 927136 and 963749 of `plain,backups,officials` | Backups undid a revocation. | [A known issue](../docs/known-issues.md#backup-revives-a-pass). |
+| 907438 `--snapshots --late-votes`, 949147 of `plain,departures` | **A new cell never made a match.** Faults began within its first 60 ms. Half a minute after the last, a register named a key group that no host ran. | Open, as `founding-stalls`, and **inside the model.** The cause is not traced. |
+| 947549 of `plain,departures` | A host was cut off for 3 s while its groups changed members. It took up the first of their logs 17 s later, and five still waited after 30 s. All had leaders. | Open, as `slow-catch-up`, and inside the model. |
+| 960415 of `plain,forget` | The key group was sealed while one link was cut for good. A new one needs every host's vote, so no match was made. | Outside the model. |
+| 933039 of `plain,backups,viewers`, 971692 of `plain,backups,officials`, 984804 of `plain,gentle,backups`, 986875 of `churn,backups` | No seat confirmed a backup's log, and a handover started the hold's time again. | A stated limit. |
+| 908767 of `upgrade,forget` | A divergence was not flagged in time. | Not traced. |
+| 978481 of `plain,drop-in` | One disk was rolled back 2 s after another host's return from a power cut, and the check saw a second hold. | Not traced. |
+| 963959 of `upgrade,drop-in`, 984922 of `restarts,drop-in` | In the first, turns flowed but the official's script never ended. In the second an assignment was refused, as in 665219. | Not traced. |
+| 999348 of `plain,desyncs` | A seat was not in step at the end. | Not traced. |
+| 913320, 916640, 941812, 947068, 964560, 986786, 990880 and 998165, four of them of `hangs,gray` | A timeline had a stall of 0.4 to 1.2 s in which a client got turns. | Not traced. That is the symptom of [a known issue](../docs/known-issues.md#relayed-stall). |

@@ -1,5 +1,7 @@
 # The league on one-core machines
 
+*Partly overtaken. The league now runs on two cores a machine: see [thousand-machines.md](thousand-machines.md).*
+
 **Problem.** Each machine's share is 300 matches led, 600 followed and 1,700 bots, all on one core, with CPU at
 75% or less as measured from outside. The runs are in [one-core-runs.md](one-core-runs.md); this is how we tuned.
 

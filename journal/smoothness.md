@@ -36,6 +36,19 @@ Most of that was put down to the servers: when all of an edge's players lose pac
 who had joined earlier, the counters' rise over one to three minutes was mostly 2 to 9 points off, and once 23, on a busy machine. Two likely causes were not isolated: a burst of
 stalls can fall in one minute of one cut and two of the other, and a minute that turned rough just before the measured time is not in the rise. A rise can also show more rough minutes than begun ones.
 
+We then isolated it. In six runs whose players joined 13 s early, the bots logged every stall from their first turn, and we cut those as the servers do.
+
+| Transport, loss and seconds | Load tester | Its stalls, in the servers' minutes | Live |
+|---|---|---|---|
+| TLS, 0.05%, 120 | 73.5% | 73.3% | 73.3% |
+| TLS, 0.3%, 60 | 34.0% | 33.7% | 33.7% |
+| TLS, 0.3%, 120 | 56.8% | 56.5% | 56.3% |
+| TLS, 2%, 120 | **48.2%** | 64.2% | **64.5%** |
+| UDP, 5%, 120 | 92.8% | 92.8% | 92.8% |
+| UDP, 7%, 60 | 69.3% | 70.0% | 70.4% |
+
+**The comparison was at fault.** At 2%, 234 of 300 first minutes were rough before the measured time, so their later stalls were not in the rise. `--live` now measures from the start.
+
 ## Where the timeline lives
 
 | Option | Why not, or why |
@@ -69,3 +82,13 @@ about 900 instructions to note, 1,700 to answer with pings, 1,300 to send to the
 So UDP cost no more, and TLS 4 to 6% more, though the new functions are only 0.6% of a profile. Two suspects were then removed, and neither was measured alone: the leader
 answered each sample at once, which cost a write and woke the edge, and each stream had grown by 24 bytes. A player-turn rose from 100.0 to 100.3 bytes, and a match-turn between servers from 116 to 124.
 Side by side again over TLS, with other work's savings too, the whole build took 63.9 and 62.7, against 62.6 and 64.7.
+
+**Timed by themselves, the meters cost 1.8 to 3.0% over TLS, against an aim of 2%.** Three 32-core machines ran 1,250 matches in turn, with and without samples, pings and the timing of fan-outs. The first had two builds, and the others a switch. UDP was not timed so.
+
+| Machine | Without | With | More |
+|---|---|---|---|
+| Quiet | 80.7, 78.4, 81.5, 78.8 | 80.6, 80.8, 85.0, 82.7 | 3.0% |
+| Short of real cores | 89.8, 89.3, 87.4, 89.7 | 92.0, 91.4, 89.6, 90.6 | 2.1% |
+| Quiet | 74.2, 70.6, 78.8, 77.5 | 74.6, 75.1, 78.0, 78.8 | 1.8% |
+
+About 1 µs is the replica thread's, so we guessed at misses of the cache. But on the second machine, sampling a room's seats together took 92.0 on average, and 91.4 with followers prefetching their timelines too, against 90.9. [Neither](late-at-peak.patch) was kept.

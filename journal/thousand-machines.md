@@ -151,3 +151,12 @@ These are three runs of each in turn of `deploy/league/starve DIR 85 60`, on eig
 Both broke promises in every run, and the machine that lost 60% never met the rule. The others gained nothing beyond the noise. We think that elections had already moved most groups,
 and that those who still suffer are the 2% of their players who use the starved *edge*, and stay on it. So the next thing to try is a client that leaves an edge which is often late.
 The rule would also have moved groups in a burst, when hosts can least afford that.
+
+## Asking for 1,000 again
+
+Written before the machines were asked for. What is left for many machines to answer is whether joins, discovery and keyed creates hold at twice the size of the run on 500, and whether
+the new keyed creates and the new client of etcd do among 200 cells. The build is a02fbb64. It has no cure for stolen time.
+
+`rehearse` ran first with it: 10 hosts at full load on 16 quiet cores. Every promise and bound held, with a command p99 of 113 ms and a failover p99 of 199 ms.
+
+We were again told that at most 500 could be had. The large run was to be made once, so that on 500 stands, and a02fbb64 was not run on many machines.

@@ -1,5 +1,7 @@
 # What TLS costs a turn
 
+*Partly overtaken. Records are now handled without the library's buffers: see [tls-records.md](tls-records.md).*
+
 **Problem.** In `burst.toml`, TLS cost 3.5 cores more than TCP, on a machine that had none to give. A profile showed little
 cryptography. The time went in waiting for memory: a connection is touched ten times a second, no cache holds it that long,
 and on these machines a miss takes 350 to 400 ns. At 820,000 turns a second, each pointer followed costs 0.3 cores.

@@ -101,3 +101,16 @@ for the servers, they ran 47 ms late, nothing was broken, and p99 was 115. Only 
 **160 seats on a lossy path.** A path gets duplicates only once it has lost a packet, and a retransmission never did. So a player whose first repair was lost too fell eight turns behind. That happened to 8 of 1,500 simulated players,
 and two more fell seven behind. With repairs sent twice it happens to one. That one's duplicates had stopped because jitter looked like a queue, which may also be why busy machines send fewer.
 Real runs on a busy machine had 16, 0, 2 and 0 breaches before, and 1 and 0 after, which is too few to show anything.
+
+We then guessed that telling jitter from a queue would cure the rest, by a round trip that falls at once and rises slowly. Alone it did little. The larger cause was the congestion window:
+random loss and reordering shrank it to four packets, and the turns need eight. It now keeps its first ten while no queue shows. These are the simulated players, of 500, who fell over six turns behind in 10 s,
+with turns of 1,900 bytes at 30 Hz, 80 ms and 1% loss. The runs are seeded, so they repeat exactly.
+
+| Jitter, ms | Before | The new round trip alone | The window alone | Both |
+|---|---|---|---|---|
+| 20 and 40 | 0 | 0 | 0 | 0 |
+| 60 | 121 | 107 | 2 | 1 |
+| 80 | 495 | 491 | 383 | 11 |
+
+On a path with no room for duplicates, a turn's median delay rose from 74 to 79 ms. Three real runs each in turn, with 20 ms of jitter, had command p99s of 136, 437 and 137 ms before, and 137, 138 and 136 after.
+The bad run's syncs took 160 ms, so those runs show no gain.

@@ -49,3 +49,14 @@ drops UDP joins after 900 ms instead of 300.
 A socket bound to `0.0.0.0` answered from the machine's first address, so a client that had dialled another heard nothing. One
 socket for each address would miss a floating address that arrives later. The server instead asks the kernel where each packet was
 sent, keeps that with the connection, and answers from there.
+
+## The rules for falling back to TLS
+
+| When | What it does |
+|---|---|
+| An edge refuses UDP | Dials that edge over TLS at once, except for a standby while UDP works elsewhere |
+| A client that is joining has heard no edge over UDP for 900 ms | Races both transports, in the dials that are under way and in each new one |
+| A client that was using UDP has heard nothing over it for 2 s | Races both transports in each new dial |
+| A UDP handshake succeeded, but the connection failed, or stayed silent for 2 s, before its first byte | Makes its next dial over TLS alone |
+| The edge is heard, but has acknowledged nothing for 1 s and three round trips (3 s more if it is congested) | Moves, keeping the old connection meanwhile, and races both transports for 5 s |
+| Two connections within 10 s are unheard like that, or go silent before they have brought any of the turns that they owe | Uses TLS alone for ten minutes, or until such a dial fails |

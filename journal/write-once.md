@@ -1,5 +1,7 @@
 # What is archived is written once
 
+*Partly overtaken. Eras are gone, and a group that may have lost a turn now stops: see [seal.md](seal.md) and [hold.md](hold.md).*
+
 **The problem.** An independent review accepted a loss in a cell whose best remaining log was older than
 the archive. A finished match came back to life. Ending it, as the runbook advised, replaced every copy of
 its replay with a shorter one and put a different result in the feed. The same review made the feed skip a

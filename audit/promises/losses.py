@@ -201,7 +201,7 @@ async def given_up(nemesis: Nemesis) -> None:
         await sleep(15)
 
 
-async def seal(nemesis: Nemesis) -> None:
+async def seal(nemesis: Nemesis, disks_return: bool = True, then_power_fails: bool = False) -> None:
     """Two hosts of five die with the newest turns and results. The operator gives them up and seals the groups that
     stop, and the league resumes their matches. Then the two return with their disks.
     """
@@ -227,7 +227,7 @@ async def seal(nemesis: Nemesis) -> None:
             safe = results_before(now() if cell.archive == IN_BUCKET else began - 4000)
             unsafe = [room for room in backend.rooms.values() if room.name not in safe]
             on_both = [room for room in unsafe if not room.replicas or {a, b} <= set(room.replicas)]
-            staked = put_at_stake([] if nemesis.is_control else on_both, floors, "sealed", disks_return=True)
+            staked = put_at_stake([] if nemesis.is_control else on_both, floors, "sealed", disks_return)
         await sleep(3)
         if not nemesis.is_control:
             for host in (a, b):
@@ -238,10 +238,16 @@ async def seal(nemesis: Nemesis) -> None:
             await do_as_health_says(nemesis, c, ignoring=r"^(?!.*(stands still|accept-archive|quorum|no leader))")
             await learn_fates(backend, staked, 30)
             expect("Q112", rooms[0].has_stopped, "a match whose newest turns are on no disk was not cut off")
+            spared = [room.name for room in neighbours[::2] if not room.has_stopped]
+            expect("Q112", not spared, f"{spared} play on in a sealed group")
+            if then_power_fails:
+                await gather(*(nemesis.harm("power", host, 0.0) for host in cell.hosts if host not in (a, b)))
             stuck = await nemesis.stuck()
             expect("Q3", not stuck, f"{stuck} stood still for 30 s after the losses were accepted")
             await gather(*(resume(backend, room) for room in neighbours[::2] if room.has_stopped))
         say(f"  hosts {a} and {b} return")
+        for host in [] if disks_return else (a, b):
+            await cell.replace_disk(host, backup=False)
         await gather(cell.start(a), cell.start(b))
         await sleep(10)
         await nemesis.heal()

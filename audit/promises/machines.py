@@ -57,6 +57,7 @@ class Cell:
         self.cell_count, self.later_cells, self.closing, self.retired = cells, {}, set(), set()
         self.twins, self.name_of, self.bucket_port = {}, address, 9000
         self.flags_of, self.launcher, self.etcd_scheme, self.etcd_flags = defaultdict(list), [], "http", []
+        self.is_plaintext, self.data_of = False, defaultdict(lambda: "data")
         self.keys, self.memory = folder / "keys", folder / "memory"
         names = [f"--name={address(node)}" for node in (*range(1, 23), CACHE)]
         subprocess.run([binary, "keys", "new", self.keys, *names], check=True, capture_output=True)
@@ -133,7 +134,8 @@ class Cell:
         return self.folder / f"disk{node}"
 
     def edge(self, node):
-        return {"node": node, "tls": f"{address(node)}:7002", "websocket": f"wss://{address(node)}:7003"}
+        at = address(node)
+        return {"node": node, "tcp": f"{at}:7004", "tls": f"{at}:7002", "websocket": f"wss://{at}:7003"}
 
     # Keys
 
@@ -187,6 +189,8 @@ class Cell:
         archive = self.archive if self.archive.startswith("s3://") else self.archive_of(node)
         if not is_host or self.hosts_take_clients:
             flags += [f"--tls={at}:7002", f"--udp={at}:7002", f"--websocket={at}:7003"]
+        if self.is_plaintext:
+            flags += ["--plaintext", f"--tcp={at}:7004"]
         if is_host:
             flags += [f"--peer-address={at}:7001", f"--archive={archive}", "--disk-reserve-mib=64", *self.flags]
         if not any(flag.startswith("--threads") for flag in flags):
@@ -206,7 +210,7 @@ class Cell:
             "--keys",
             self.keys_of(node),
             "--data",
-            self.disk(node) / "data",
+            self.disk(node) / self.data_of[node],
             f"--api={at}:7000",
             f"--fault-socket={self.memory}/{node}.sock",
             *flags,
@@ -390,7 +394,8 @@ class Cell:
         writer = None
         try:
             async with asyncio.timeout(timeout):
-                reader, writer = await asyncio.open_connection(address(node), 7000, ssl=self.tls)
+                tls = None if self.is_plaintext else self.tls
+                reader, writer = await asyncio.open_connection(address(node), 7000, ssl=tls)
                 writer.write(
                     f"{method} {path} HTTP/1.1\r\n{''.join(f'{k}: {v}{chr(13)}{chr(10)}' for k, v in headers.items())}\r\n".encode()
                     + body

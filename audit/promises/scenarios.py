@@ -9,6 +9,7 @@ from typing import Callable, NamedTuple
 
 from backend import LONG_MATCHES, Room
 from clients import Client, Colluder, Loyal
+from churn import churn, large_cell
 from descriptors import descriptors, limit_descriptors
 from disks import full_disks, hung_disk, lone_copy, read_errors, unreadable_log
 from distance import far, lossy, lossy_host, slow_links
@@ -19,11 +20,16 @@ from mistakes import twins, wrong_disks
 from mixed import mixed
 from moves import move_archive, move_host, retire, stormy_moves
 from names import names
+from old_disks import old_disks
+from pairs import pairs, use_plaintext
 from private import lock_etcd, private
 from record import expect, note, now, say, write
 from removals import rack, removals
 from reports import end_after, reports
 from rotation import rotation
+from seats import seats
+from sick_hosts import rot, sick_hosts
+from strangers import ODD_MATCHES, strangers
 from transfers import transfers
 from upgrade import start_old, upgrade
 
@@ -490,4 +496,12 @@ SCENARIOS = {
         hosts_change=True,
         prepare=choose_archive,
     ),
+    "strangers": Scenario(strangers, 5, 1, 120, load=300, flags=BRISK[:1], matches=ODD_MATCHES),
+    "pairs": Scenario(pairs, 5, 1, 65, load=300, flags=BRISK[:1], matches=LONG | LONG_MATCHES, prepare=use_plaintext),
+    "sick-hosts": Scenario(sick_hosts, 3, 1, 60, load=300),
+    "rot": Scenario(rot, 3, 1, 60),
+    "old-disks": Scenario(old_disks, 3, 1, 100),
+    "large-cell": Scenario(large_cell, 7, 1, 100, flags=(*BRISK, "--replace-after-s=600"), hosts_change=True),
+    "churn": Scenario(churn, 7, 1, 80),
+    "seats": Scenario(seats, 5, 1, 90, archive=IN_FOLDERS, prepare=choose_archive),
 }

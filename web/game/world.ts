@@ -4,7 +4,7 @@
 import type { Input, MatchEvent, MatchSpec, Turn } from "ironfield";
 import { base, clamp, distance, place, towards } from "./map.js";
 import { absorb, MIX_START, scramble, type Mix } from "./mix.js";
-import { decodeOrder } from "./order.js";
+import { decodeMove } from "./move.js";
 import { arrive, born, gather, march, NO_FOE, SPEED, type Unit } from "./unit.js";
 
 export const SEATS_MAX = 250;
@@ -57,7 +57,7 @@ export function newWorld(spec: Pick<MatchSpec, "seats" | "seed" | "setup">): Wor
 export function step(world: World, turn: Pick<Turn, "items">): void {
   for (const item of turn.items) {
     if (item.kind === "input") obey(world, item);
-    else witness(world, item);
+    else applyEvent(world, item);
   }
   const count = world.units.length;
   lookAround(world, ((world.turns % count) * (count < 53 ? 53 : 1511)) % count);
@@ -98,22 +98,22 @@ function newborn(index: number, seats: number): Unit {
 function obey(world: World, { seat, payload }: Input): void {
   absorb(world.history, (payload.length << 8) | seat);
   for (const byte of payload) absorb(world.history, byte);
-  const [player, order] = [world.players[seat], decodeOrder(payload)];
+  const [player, move] = [world.players[seat], decodeMove(payload)];
   if (!player) return;
-  if (order.kind === "upgrade" && canUpgrade(player)) {
+  if (move.kind === "upgrade" && canUpgrade(player)) {
     player.gold -= upgradePrice(player);
     player.level += 1;
-  } else if (order.kind === "march" || order.kind === "gather") {
+  } else if (move.kind === "march" || move.kind === "gather") {
     for (let rank = 0; rank < UNITS_PER_SEAT; rank++) {
       const unit = world.units[seat * UNITS_PER_SEAT + rank]!;
-      if (!((order.units >> rank) & 1) || unit.health === 0) continue;
-      if (order.kind === "march") march(unit, order.to, rank);
-      else gather(unit, order.mine, rank);
+      if (!((move.units >> rank) & 1) || unit.health === 0) continue;
+      if (move.kind === "march") march(unit, move.to, rank);
+      else gather(unit, move.mine, rank);
     }
   }
 }
 
-function witness(world: World, event: MatchEvent): void {
+function applyEvent(world: World, event: MatchEvent): void {
   if (event.kind === "started") {
     for (const seat of event.present) setStanding(world, seat, "present");
   } else if (event.kind === "joined") {

@@ -19,7 +19,7 @@ async function matchOn(page: Page): Promise<string> {
   return (await page.getByText("Details").getAttribute("href"))!.split("/").at(-1)!;
 }
 
-/** No unit can be beside the map, so each of these clicks is an order and not a selection. */
+/** No unit can be beside the map, so each of these clicks is a move and not a selection. */
 async function march(page: Page, clicks: number): Promise<void> {
   for (let y = 10; y < 10 + clicks; y++) await page.click("canvas", { position: { x: 5, y } });
 }

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { bundle } from "../console/build.js";
+import { bundle, TYPES, types } from "../console/build.js";
 
 test("the committed console is what its sources build to", async () => {
   const files = await bundle();
@@ -12,4 +12,8 @@ test("the committed console is what its sources build to", async () => {
       `${path} is stale: run \`npm run build\` in web/`,
     );
   }
+});
+
+test("the console's types are what the API's schemas generate", async () => {
+  assert.ok(readFileSync(TYPES, "utf8") === (await types()), "run `npm run build` in web/");
 });

@@ -20,12 +20,12 @@ test("players live through a frozen leader, and a latecomer joins from their sna
     return until(`turn ${goal}`, () => players.every(({ client }) => client.playedTurns >= goal));
   };
   await played(1);
-  const orders = setInterval(() => {
+  const moves = setInterval(() => {
     for (const { client, sent } of players) {
       sent.push(client.send(Uint8Array.of(1, 7, sent.length, 128)));
     }
   }, 40);
-  t.after(() => clearInterval(orders));
+  t.after(() => clearInterval(moves));
 
   await played(30);
   const { leader } = await hosts[0]!.api.match(id);
@@ -35,7 +35,7 @@ test("players live through a frozen leader, and a latecomer joins from their sna
   assert.ok(edges.includes(leader), `${leader} leads, passes begin ${first}, players use ${edges}`);
   hosts.find((host) => host.id === leader)!.process.kill("SIGSTOP");
   await played(100);
-  clearInterval(orders);
+  clearInterval(moves);
 
   await until("a snapshot has won", async () => (await api.match(id)).room.snapshots.length);
   const view = await api.json<{ passes: Pass[] }>(`/v1/matches/${id}/passes`, { spectators: 1 });
@@ -83,12 +83,12 @@ test("a player whose edge freezes plays on through its standby", async (t) => {
   const { client, notices, sent } = join(t, api, { ...passes[0]!, edges: leaderLast.slice(0, 2) });
   join(t, api, { ...passes[1]!, edges: leaderLast.slice(-1) });
   await until("it has a standby", () => client.edge === home!.id && client.stats().hasStandby);
-  const orders = setInterval(() => sent.push(client.send(Uint8Array.of(1, 7, 1, 128))), 40);
-  t.after(() => clearInterval(orders));
+  const moves = setInterval(() => sent.push(client.send(Uint8Array.of(1, 7, 1, 128))), 40);
+  t.after(() => clearInterval(moves));
 
   home!.process.kill("SIGSTOP");
   await until("it has moved", () => client.edge === second!.id);
-  clearInterval(orders);
+  clearInterval(moves);
   await until("the standby's edge has sent turns", async () =>
     /^ironfield_edge_standby_turns_total\S* [1-9]/m.test(`${await second!.api.bytes("/metrics")}`),
   );

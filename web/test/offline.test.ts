@@ -22,8 +22,8 @@ function replayFile(turns: Uint8Array[]): Uint8Array {
 
 const log = new Log();
 for (let turn = 0; turn < 800; turn++) {
-  const order = [0, 1, 2, 3].map((at) => scramble(4 * turn + at) & 0xff);
-  log.add(...(turn % 9 === 0 ? [items.input(scramble(turn) % 3, turn, order)] : []));
+  const move = [0, 1, 2, 3].map((at) => scramble(4 * turn + at) & 0xff);
+  log.add(...(turn % 9 === 0 ? [items.input(scramble(turn) % 3, turn, move)] : []));
 }
 const replay = readReplay(replayFile(log.turns));
 

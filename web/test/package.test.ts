@@ -15,6 +15,28 @@ test("the package has its code, its types, a README and both licences", () => {
   assert.deepEqual(missing, []);
 });
 
+// npm installs a git URL from the repository's root.
+test("the repository's root describes the same package", () => {
+  const manifest = (folder: string) =>
+    JSON.parse(readFileSync(new URL(`${folder}/package.json`, SDK), "utf8"));
+  const [root, web, sdk] = ["../..", "..", "."].map(manifest);
+  for (const key of [
+    "name",
+    "version",
+    "type",
+    "engines",
+    "dependencies",
+    "exports",
+    "imports",
+    "files",
+  ]) {
+    assert.equal(JSON.stringify(root[key]).replaceAll("web/sdk/", ""), JSON.stringify(sdk[key]));
+  }
+  for (const [name, version] of Object.entries(root.devDependencies)) {
+    assert.equal(version, web.devDependencies[name]);
+  }
+});
+
 // TypeScript 7 has no compiler API for a documentation linter to use. But it writes declaration
 // files with one declaration or member on each line, and keeps the comments above them.
 test("every exported item and each of its public members has a documentation comment", () => {

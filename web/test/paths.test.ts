@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { Writer } from "../sdk/src/postcard.js";
 import { scripted, type Edge } from "./support/script.js";
 
 const ONE_PROXY = [1, 2, 3].map((node) => `wss://play.example.com/${node}`);
@@ -37,43 +36,10 @@ function behind(t: TestContext, roundTripMs: number, urls?: string[], standby = 
   return { ...script, run, isUp, welcomed, hasJoined: () => client.spec !== null };
 }
 
-for (const roundTripMs of [700, 1400, 2500]) {
-  test(`at ${roundTripMs} ms a player joins, sits out a lost packet and fails over`, (t) => {
-    const { client, dialed, play, run, wait, welcomed } = behind(t, roundTripMs);
-    const hellos = () => dialed.filter(({ sends }) => sends > 0).length;
-    run(4 * roundTripMs + 500);
-    assert.deepEqual([client.edge, hellos()], [1, 1]);
-    play();
-    wait(roundTripMs + 200);
-    run(500);
-    assert.deepEqual(play("interrupted"), []);
-    welcomed[0]!.reset();
-    run(4 * roundTripMs + 500);
-    assert.deepEqual([client.edge, hellos()], [2, 2]);
-  });
-}
-
 test("a path that is too long for the first attempts is waited for longer", (t) => {
   const { hasJoined, run } = behind(t, 4000);
   run(40_000);
   assert.ok(hasJoined());
-});
-
-test("a far player gets a standby", (t) => {
-  const { client, run } = behind(t, 1400, undefined, true);
-  for (let s = 0; s < 25 && !client.stats().hasStandby; s++) run(1000);
-  assert.ok(client.stats().hasStandby);
-});
-
-test("a slow handshake on a short path does not slow the next failover", (t) => {
-  const { dialed, log, newest, wait } = scripted(t);
-  const edge = newest().open();
-  wait(800);
-  edge.welcome();
-  wait(20);
-  edge.say(new Writer().u32(7).u32(2)).turns(log.add());
-  wait(1560);
-  assert.equal(dialed.length, 3);
 });
 
 test("behind one proxy, a silent edge makes way for the next within the 2 s of a failover", (t) => {

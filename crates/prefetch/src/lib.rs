@@ -85,13 +85,6 @@ pub fn end<T>(items: &[T]) {
     line(items.as_ptr_range().end.cast());
 }
 
-/// Like [`end`], for appending up to a line of bytes.
-#[inline]
-pub fn room_after(bytes: &[u8]) {
-    end(bytes);
-    line(bytes.as_ptr_range().end.wrapping_add(LINE_BYTES));
-}
-
 /// Like [`end`], for the two halves that `VecDeque::as_slices` returns.
 pub fn end_of_ring<T>((front, back): (&[T], &[T])) {
     end(if back.is_empty() { front } else { back });

@@ -3,16 +3,19 @@
 mod cells;
 mod decommission;
 mod postmortems;
+pub mod schema;
 mod seating;
 
 mod saves;
 
 use crate::format::{Format, Needs, OptionalSince, Since};
+use crate::limits::{PLAYER_ID_BYTES_MAX, SEATS_MAX};
 use crate::registration::Policy;
 use crate::turn::{Divergence, EndReason};
 use crate::{CellId, GroupId, MatchId, NodeId, PassGeneration, Seat, StateHash, TurnNumber};
 use crate::{CutOff, MatchResult, Remarks};
 use crate::{MatchSpec, NodeInfo};
+use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 pub use crate::Pass;
@@ -22,8 +25,13 @@ pub use postmortems::{DivergenceReport, Postmortem, Side, SideParts, SideReport,
 pub use saves::{ArchivedSnapshot, Forks, Relative};
 pub use seating::{AssignRequest, Assigned, InputRequest, InputSaved};
 
+/// The longest label of a match, in bytes of UTF-8.
+pub const LABEL_BYTES_MAX: usize = 128;
+/// The most spectators' passes that one request may ask for.
+pub const SPECTATORS_PER_REQUEST_MAX: u32 = 1000;
+
 /// A match as the API shows it: the answer to `GET /v1/matches/{id}`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct MatchStatus {
     /// The match's id.
     pub id: MatchId,
@@ -46,24 +54,30 @@ pub struct MatchStatus {
     /// The players, times and outcomes so far. It is `None` if an older server wrote this status.
     pub result: Option<MatchResult>,
     /// Whether the match closes no turn until its players have confirmed its log, as after a power cut.
+    /// Orders get a 503 meanwhile.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "bool")]
     pub held: bool,
-    /// Where and why the match was cut off, if it was. Its phase is then [`Phase::CutOff`].
+    /// Where and why the match was cut off, if it was. Its phase is then `cut_off`.
     #[serde(default, with = "Since::<2>")]
+    #[schemars(with = "Option<CutOff>")]
     pub cut_off: Option<CutOff>,
     /// Whether the backend has suspended the match, so that its result decides nothing.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "bool")]
     pub suspended: bool,
     /// The match that this one was forked from.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "Option<Relative>")]
     pub parent: Option<Relative>,
     /// The snapshots that a fork can start from though no player has them any more, oldest first.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "Vec<ArchivedSnapshot>")]
     pub archived_snapshots: Vec<ArchivedSnapshot>,
 }
 
 /// The part of a match's status that follows from its saved turns.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct RoomStatus {
     /// The stage that the match has reached.
     pub phase: Phase,
@@ -87,16 +101,18 @@ pub struct RoomStatus {
     /// What a referee needs besides the result.
     #[serde(default)]
     pub remarks: Remarks,
-    /// Whether only clients of version 2 can read the match's turns.
+    /// Whether clients of protocol version 1 are refused, since they could not read the match's turns.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "bool")]
     pub needs_version_2: bool,
-    /// The divergences of which the room collects evidence.
+    /// The divergences of which the room collects parts and states.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "Vec<Postmortem>")]
     pub postmortems: Vec<Postmortem>,
 }
 
 /// Why a match is paused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum PauseCause {
     /// Its players all asked for a pause.
@@ -108,8 +124,9 @@ pub enum PauseCause {
 }
 
 /// The stages of a match.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(remote = "Self", rename_all = "snake_case")]
+#[schemars(!remote)]
 pub enum Phase {
     /// The match was created from a recorded log, which is still being saved.
     Loading,
@@ -165,7 +182,7 @@ with_variant_of_format_2!(Phase, Phase::CutOff);
 with_variant_of_format_2!(Presence, Presence::Open);
 
 /// One seat of a match's status.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SeatStatus {
     /// Whether the seat's player is in the match.
     pub presence: Presence,
@@ -175,12 +192,14 @@ pub struct SeatStatus {
     pub reported_turn: Option<TurnNumber>,
     /// Whether the seat is open, or its player has left, been removed or been dropped. Only such a seat can be assigned.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "bool")]
     pub vacant: bool,
 }
 
 /// Whether a seat's player is in the match.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(remote = "Self", rename_all = "snake_case")]
+#[schemars(!remote)]
 pub enum Presence {
     /// The player has never connected.
     Expected,
@@ -197,25 +216,30 @@ pub enum Presence {
 }
 
 /// The body of `POST /v1/matches`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct CreateMatch {
     /// The match's settings.
     pub spec: MatchSpec,
-    /// The matchmaker's own name for the match.
+    /// The matchmaker's own name for the match. Its limit counts bytes of UTF-8.
+    #[schemars(length(max = LABEL_BYTES_MAX))]
     pub label: String,
-    /// The backend's id for each seat's player, in order, to be repeated in the result. A seat with none is open.
+    /// The backend's id for each seat's player, in order, to be repeated in the result. Give none, or one
+    /// for each seat. `None` leaves a seat open. An id's limit counts bytes of UTF-8.
     #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schemars(length(max = SEATS_MAX), inner(length(min = 1, max = PLAYER_ID_BYTES_MAX)))]
     pub players: Vec<Option<String>>,
     /// How the match treats players who are not there.
     #[serde(skip_serializing_if = "Policy::is_default")]
     pub policy: Policy,
-    /// The cell to create the match in. By default, any of its region that has room.
+    /// The cell to create the match in. By default, any open cell of its region that has room.
     pub cell: Option<CellId>,
-    /// The region to create the match in. By default, that of the node which is asked.
+    /// The region to create the match in. By default, that of the node which is asked. It cannot be given
+    /// with `cell`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub region: Option<String>,
     /// For how many seconds the passes can be used to connect.
+    #[schemars(transform = schema::ticket_ttl)]
     pub ticket_ttl_s: Option<u32>,
 }
 
@@ -258,7 +282,7 @@ impl ResumeMatch {
 }
 
 /// The answer to a request that creates a match.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(from = "seating::CreatedInJson", into = "seating::CreatedInJson")]
 pub struct Created {
     /// The new match.
@@ -268,32 +292,35 @@ pub struct Created {
 }
 
 /// The body of `POST /v1/matches/{id}/passes`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct PassRequest {
     /// The seat to issue a pass for, if any.
     pub seat: Option<Seat>,
     /// How many spectators' passes to issue.
+    #[schemars(range(max = SPECTATORS_PER_REQUEST_MAX))]
     pub spectators: u32,
     /// How many spectators are expected in all, if that is more than `spectators`. A large audience
     /// is spread over the gateways of other cells.
     pub audience: u32,
     /// For how many seconds the passes can be used to connect.
+    #[schemars(transform = schema::ticket_ttl)]
     pub ticket_ttl_s: Option<u32>,
 }
 
 /// The answer to a [`PassRequest`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Passes {
     /// The seat's pass, if one was asked for, and then the spectators' passes.
     pub passes: Vec<Pass>,
 }
 
 /// The body of `POST /v1/matches/{id}/pause`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct PauseRequest {
     /// After this many seconds the match resumes by itself, so a forgotten one still ends.
+    #[schemars(range(min = 1, max = crate::registration::TIMEOUT_S_MAX))]
     pub limit_s: u32,
     /// If this is given, the order is carried out only while the status shows the same number.
     pub pause_orders: Option<u32>,
@@ -306,7 +333,7 @@ impl Default for PauseRequest {
 }
 
 /// The body of `POST /v1/matches/{id}/resume`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct EndPauseRequest {
     /// If this is given, the order is carried out only while the status shows the same number.
@@ -314,7 +341,7 @@ pub struct EndPauseRequest {
 }
 
 /// The body of `POST /v1/matches/{id}/seats/{seat}/remove`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct RemoveRequest {
     /// If this is given, the order is carried out only while the result shows the same for the seat.
@@ -322,19 +349,21 @@ pub struct RemoveRequest {
 }
 
 /// The body of `POST /v1/matches/{id}/seats/{seat}/reissue`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ReissueRequest {
-    /// The id of the substitute. By default the seat keeps its player's id.
+    /// The id of the substitute. By default the seat keeps its player's id. The limit counts bytes of UTF-8.
+    #[schemars(length(min = 1, max = PLAYER_ID_BYTES_MAX))]
     pub player: Option<String>,
     /// For how many seconds the new pass can be used to connect.
+    #[schemars(transform = schema::ticket_ttl)]
     pub ticket_ttl_s: Option<u32>,
     /// If this is given, the order is carried out only while the result shows the same for the seat.
     pub pass_generation: Option<PassGeneration>,
 }
 
 /// The answer to a [`ReissueRequest`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Reissued {
     /// The match, with the seat's earlier passes revoked.
     pub status: MatchStatus,
@@ -359,7 +388,7 @@ pub struct MatchQuery {
 }
 
 /// One page of the matches that are not yet in the archive.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct MatchPage {
     /// The matches, in the order of their ids.
     pub matches: Vec<MatchStatus>,
@@ -373,11 +402,12 @@ pub struct MatchPage {
     pub leaderless_groups: usize,
     /// The cells that did not answer. All their matches are missing.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "Vec<CellId>")]
     pub unreachable_cells: Vec<CellId>,
 }
 
 /// One cell, as its nodes see it: the answer to `GET /v1/cluster`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Cluster {
     /// The cell that is described.
     pub cell: CellId,
@@ -390,39 +420,44 @@ pub struct Cluster {
     /// What an operator should know, in sentences. It is empty only if it is safe to take one more
     /// host away.
     pub problems: Vec<String>,
-    /// The stable name of each of those, under which the runbook has its remedy. It is empty if an
+    /// The stable name of each of those, in order, under which the runbook has its remedy. It is empty if an
     /// older host has answered.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "Vec<String>")]
     pub problem_names: Vec<String>,
     /// For each kind of key, a digest of those that the answering host accepts and uses.
     #[serde(default)]
     pub key_digests: std::collections::BTreeMap<String, String>,
     /// How the cell's players are doing, or `None` if an older host has answered.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "Option<Play>")]
     pub play: Option<Play>,
 }
 
 /// How the players of a [`Cluster`] are doing. The minutes are those of the last five, in the cell's own matches.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Play {
     /// How many players are connected to the cell's edges.
     pub players: u64,
     /// The share of `player_minutes` that had no stall, if there were any.
+    #[schemars(range(min = 0))]
     pub smooth_share: Option<f64>,
     pub player_minutes: u64,
     pub rough_minutes: u64,
-    /// Those of `rough_minutes` with a stall that the servers caused.
+    /// Those of `rough_minutes` with a stall that the room or an edge caused.
     pub rough_by_servers: u64,
     /// How many matches are not over.
     pub matches: u64,
     /// How many matches should be getting turns, and have had none for 2 s.
     pub matches_standing: u64,
-    /// The share of its scarcest resource that the cell would use with one machine or zone gone, once that is known.
+    /// The share of its scarcest resource that the cell would use with one machine or zone gone, once that
+    /// is known. It is the metric `ironfield_cell_busy_ratio`. New matches stop at 0.8.
+    #[schemars(range(min = 0))]
     pub busy_ratio: Option<f64>,
 }
 
 /// One host or gateway of a [`Cluster`]. It is also the answer to `GET /v1/node`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct NodeStatus {
     /// The node's identity and addresses.
     pub info: NodeInfo,
@@ -462,7 +497,7 @@ pub struct NodeStatus {
 }
 
 /// The program that a node runs, and the formats that it speaks.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct NodeVersion {
     /// The program's version and commit, such as `0.1.0+a3b3c74`.
     pub build: String,
@@ -473,7 +508,7 @@ pub struct NodeVersion {
 }
 
 /// Whether a node can serve.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
     /// The node is serving.
@@ -488,7 +523,7 @@ pub enum NodeState {
 }
 
 /// One Raft group of a [`Cluster`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct GroupStatus {
     /// The group's id.
     pub id: GroupId,
@@ -510,11 +545,12 @@ pub struct GroupStatus {
     pub waiting_for: Vec<NodeId>,
     /// If the group may have lost a saved turn, the matches that `accept-damage` would cut off.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "Option<Vec<MatchId>>")]
     pub stopped: Option<Vec<MatchId>>,
 }
 
 /// The body of `POST /v1/nodes`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AddNode {
     /// The base URL of the new node's API.
@@ -522,7 +558,7 @@ pub struct AddNode {
 }
 
 /// The answer to `GET /v1/feed`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct FeedPage {
     /// The events that follow the request's cursor.
     pub events: Vec<FeedEvent>,
@@ -532,7 +568,7 @@ pub struct FeedPage {
 }
 
 /// One event of the results feed. Each is delivered at least once, so a reader must deduplicate.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum FeedEvent {
     /// The match is over, and its replay is in the archive.
@@ -558,7 +594,7 @@ pub enum FeedEvent {
 }
 
 /// The body of every answer that is not a success.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Problem {
     /// The kind of problem, for programs.
     pub code: ProblemCode,
@@ -566,11 +602,12 @@ pub struct Problem {
     pub message: String,
     /// The cell that a create needed in vain. It is set only if that request has made no match.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "Option<CellId>")]
     pub unreachable_cell: Option<CellId>,
 }
 
 /// The kinds of [`Problem`]. Each has one HTTP status.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ProblemCode {
     /// 400: the request is not valid.

@@ -6,10 +6,11 @@
 use crate::{Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
 
-/// Where and why a match was cut off.
-///
-/// The order of the fields is part of what servers store.
+/// Where and why a match was cut off. It may have lost a saved turn, so it has stopped for good, with no
+/// result. To go on, fork it.
+// The order of the fields is part of what servers store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 pub struct CutOff {
     /// How many turns were kept. Players may have had more.
     pub turns: TurnNumber,
@@ -23,6 +24,7 @@ pub struct CutOff {
 
 /// Why a match was cut off.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum CutOffReason {
     /// An operator gave up disks that may have held later turns.

@@ -19,6 +19,7 @@ pub mod frame;
 mod ids;
 pub mod limits;
 mod node;
+mod occupancy;
 mod occupant;
 pub mod parts;
 mod pass;
@@ -34,7 +35,7 @@ pub mod turn;
 #[cfg(feature = "internal")]
 pub mod api;
 #[cfg(feature = "internal")]
-mod edge_order;
+mod edge_ranking;
 #[cfg(feature = "internal")]
 pub mod format;
 #[cfg(feature = "internal")]
@@ -52,7 +53,7 @@ pub mod upstream;
 
 pub use cut_off::{CutOff, CutOffReason};
 #[cfg(feature = "internal")]
-pub use edge_order::{EdgeOrder, keep_neighbours_apart};
+pub use edge_ranking::{EdgeRanking, keep_neighbours_apart};
 #[cfg(feature = "internal")]
 pub use identity::{Identity, Mismatch};
 #[cfg(feature = "internal")]

@@ -62,6 +62,14 @@ pub const OUTCOME_BYTES_MAX: usize = 1024;
 /// The longest `setup`, which is the game's own description of a match.
 pub const SETUP_BYTES_MAX: usize = 4096;
 
+/// The longest id of a player, in bytes of UTF-8.
+pub const PLAYER_ID_BYTES_MAX: usize = 64;
+
+/// The `ticket_ttl_s` of a request that gives none.
+pub const TICKET_TTL_DEFAULT_S: u32 = 12 * 3600;
+/// The longest `ticket_ttl_s`.
+pub const TICKET_TTL_MAX_S: u32 = 7 * 24 * 3600;
+
 /// The longest frame from a client: a piece of a snapshot, and its header.
 pub const CLIENT_FRAME_MAX: usize = CHUNK_BYTES_MAX + 64;
 

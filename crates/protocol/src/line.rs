@@ -1,6 +1,7 @@
 //! What an edge measures of a *line*: the path between it and one player.
 
 use crate::{CellId, NodeId};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -8,13 +9,19 @@ use std::time::Duration;
 pub const SAMPLE_EVERY: Duration = Duration::from_secs(5);
 
 /// What carries a client's connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Transport {
+    /// Encrypted UDP.
     Udp,
+    /// TLS over TCP.
     Tls,
+    /// A WebSocket, encrypted or not.
     WebSocket,
+    /// Unencrypted TCP.
     Tcp,
+    /// A WebSocket whose turns and inputs also travel in WebTransport datagrams.
+    WebTransport,
 }
 
 /// The server's end of a line.

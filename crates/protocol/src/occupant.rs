@@ -1,15 +1,16 @@
 //! The players who have had a seat, one after another.
 
-use crate::{MatchResult, Seat, SeatResult, TurnNumber};
+use crate::TurnNumber;
 use serde::{Deserialize, Serialize};
 
 /// One of the players who have had a seat.
-///
-/// The order of the fields is part of a replay's layout.
+// The order of the fields is part of a replay's layout.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 #[serde(default)]
 pub struct Occupant {
     /// The backend's id for the player, if it gave one.
+    #[cfg_attr(feature = "internal", schemars(length(min = 1, max = crate::limits::PLAYER_ID_BYTES_MAX)))]
     pub player: Option<String>,
     /// The first turn in which the seat was this player's, or `None` if the match was created so. The
     /// seat is the next occupant's from that one's `from_turn`.
@@ -22,6 +23,7 @@ pub struct Occupant {
 
 /// How a player came to lose its seat to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Exit {
     /// It left.
@@ -32,51 +34,6 @@ pub enum Exit {
     Removed,
     /// An official reissued the seat to a substitute, which no turn shows.
     Substituted,
-}
-
-/// What a replay holds of a seat that is open or has changed hands.
-pub(crate) type Occupancy = (Seat, bool, Vec<Occupant>);
-
-impl MatchResult {
-    /// The result without the assignments that the first `turns` turns do not hold. It says who plays
-    /// in a match that goes on from those turns.
-    pub fn as_of(mut self, turns: TurnNumber) -> MatchResult {
-        self.seats.iter_mut().for_each(|seat| seat.undo_assignments_from(turns));
-        self
-    }
-
-    pub(crate) fn occupancies(&self) -> Vec<Occupancy> {
-        let seats = (0..=u8::MAX).map(Seat).zip(&self.seats);
-        let unusual = seats.filter(|(_, it)| it.open || !it.occupants.is_empty());
-        unusual.map(|(seat, it)| (seat, it.open, it.occupants.clone())).collect()
-    }
-
-    /// Returns `None` if one of them is of a seat that the match does not have.
-    pub(crate) fn set_occupancies(&mut self, occupancies: Vec<Occupancy>) -> Option<()> {
-        for (seat, open, occupants) in occupancies {
-            let seat = self.seats.get_mut(seat.index())?;
-            (seat.open, seat.occupants) = (open, occupants);
-        }
-        Some(())
-    }
-}
-
-impl SeatResult {
-    fn undo_assignments_from(&mut self, turn: TurnNumber) {
-        let before = |at: usize| self.occupants[..at].last();
-        let is_later_assignment = |&at: &usize| {
-            self.occupants[at].from_turn >= Some(turn)
-                && before(at).is_none_or(|it| it.exit != Some(Exit::Substituted))
-        };
-        if let Some(at) = (0..self.occupants.len()).find(is_later_assignment) {
-            *self = SeatResult {
-                player: before(at).and_then(|it| it.player.clone()),
-                removed: before(at).is_some_and(|it| it.exit == Some(Exit::Removed)),
-                open: at == 0,
-                ..SeatResult::default()
-            };
-        }
-    }
 }
 
 /// For a field of a [`SeatResult`] that a replay holds elsewhere, and that format 1 lacks.
@@ -100,29 +57,4 @@ pub(crate) mod added {
             false => Ok(T::default()),
         }
     }
-}
-
-#[test]
-fn a_match_goes_on_with_whoever_had_the_seat_at_that_turn() {
-    let occupant = |player: &str, from, exit| Occupant {
-        player: Some(player.into()),
-        from_turn: Some(from),
-        exit,
-        no_show: false,
-    };
-    let occupants = vec![
-        occupant("ann", 10, Some(Exit::Substituted)),
-        occupant("bob", 20, Some(Exit::Removed)),
-        occupant("cat", 30, None),
-    ];
-    let seat = SeatResult { player: Some("cat".into()), occupants, ..SeatResult::default() };
-    let result = MatchResult { seats: vec![seat], ..MatchResult::default() };
-    let at = |turns| {
-        let seat = result.clone().as_of(turns).seats.remove(0);
-        (seat.player, seat.open, seat.removed)
-    };
-    assert_eq!(at(10), (None, true, false));
-    assert_eq!(at(11), (Some("bob".into()), false, true));
-    assert_eq!(at(30), (Some("bob".into()), false, true));
-    assert_eq!(at(31), (Some("cat".into()), false, false));
 }

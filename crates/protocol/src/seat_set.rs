@@ -14,8 +14,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use std::fmt;
 use std::ops::{BitAnd, BitOr, Sub};
 
-/// A set of a match's seats.
+/// A set of a match's seats. In JSON it is a number in which bit n is seat n, or a list of the seats if one is above 7.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
+#[cfg_attr(feature = "internal", schemars(with = "InJson"))]
 pub struct SeatSet([u64; 4]);
 
 impl SeatSet {
@@ -147,6 +149,7 @@ impl fmt::Debug for SeatSet {
 struct OneByte(u8);
 
 #[derive(Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema), schemars(inline))]
 #[serde(untagged)]
 enum InJson {
     Bits(u8),

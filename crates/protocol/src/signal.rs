@@ -42,7 +42,7 @@ impl SignalRate {
     pub const ROOM_BURST: Duration = Duration::from_secs(3);
 
     /// Charges a signal for these seats, or returns `false` if it is over the rate.
-    pub fn admit(&mut self, now: Time, to: SeatSet, burst: Duration) -> bool {
+    pub fn accept(&mut self, now: Time, to: SeatSet, burst: Duration) -> bool {
         let cost = COST * to.len().div_ceil(SEATS_PER_COST).max(1) as u32;
         let paid_at = self.paid_at.max(now) + cost;
         let is_within = paid_at <= now + burst;
@@ -56,12 +56,12 @@ impl SignalRate {
 #[test]
 fn a_seat_has_a_burst_and_then_ten_signals_a_second() {
     let mut rate = SignalRate::default();
-    let mut admitted = |second, seats| {
+    let mut accepted = |second, seats| {
         let (now, to) = (Time::ZERO + Duration::from_secs(second), SeatSet::all(seats));
-        (0..100).filter(|_| rate.admit(now, to, SignalRate::CLIENT_BURST)).count()
+        (0..100).filter(|_| rate.accept(now, to, SignalRate::CLIENT_BURST)).count()
     };
     assert_eq!(
-        [admitted(0, 32), admitted(1, 0), admitted(60, 33), admitted(90, 250)],
+        [accepted(0, 32), accepted(1, 0), accepted(60, 33), accepted(90, 250)],
         [20, 10, 10, 2]
     );
 }

@@ -10,15 +10,20 @@ const MATCH_BYTES_PER_S: u32 = 512 << 10;
 
 /// A match's settings, fixed when it is created.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 #[serde(default, deny_unknown_fields)]
+#[cfg_attr(feature = "internal", schemars(transform = add_bounds))]
 pub struct MatchSpec {
-    /// How many players the match has.
+    /// How many players the match has. A cell that still uses format 1 takes only 2 to 8.
     pub seats: u8,
     /// How many turns close each second.
     pub turn_hz: u8,
-    /// The seed for the game's random numbers.
+    /// The seed for the game's random numbers. JavaScript's `JSON.parse` rounds one above 2^53. If a
+    /// request leaves it out, the server draws one below that.
     pub seed: u64,
-    /// The game's own description of the match. The server only passes it on.
+    /// The game's own description of the match. The server only passes it on. Its limit counts bytes of
+    /// UTF-8.
+    #[cfg_attr(feature = "internal", schemars(length(max = SETUP_BYTES_MAX)))]
     pub setup: String,
     /// How many turns behind the players the spectators are kept.
     // It keeps a spectator from passing live news to a player: a rule, with no gain to measure. Off
@@ -31,7 +36,8 @@ pub struct MatchSpec {
     pub snapshot_every_turns: u32,
     /// The largest game state that can be a snapshot.
     pub snapshot_bytes_max: u32,
-    /// The rate at which a seat's inputs go into turns. Inputs beyond that rate wait, in order.
+    /// The rate at which a seat's inputs go into turns. Inputs beyond that rate wait, in order. The default
+    /// is 16384, or 524288 divided by `seats` if that is less.
     pub seat_bytes_per_s: u32,
     /// The match starts this long after it was created, even if someone is missing.
     pub start_timeout_s: u32,
@@ -103,10 +109,10 @@ impl MatchSpec {
         self.seats.max(SMALL_MATCH_SEATS).into()
     }
 
-    /// Checks that every setting is within its limits.
-    pub fn check(&self) -> Result<(), SpecError> {
+    /// The name of each setting that has limits, its value, and the least and the most that it may be.
+    fn bounds(&self) -> [(&'static str, u64, u64, u64); 11] {
         const DAY_S: u64 = 86_400;
-        let bounds = [
+        [
             ("seats", self.seats.into(), SEATS_MIN.into(), SEATS_MAX.into()),
             ("turn_hz", self.turn_hz.into(), 1, TURN_HZ_MAX.into()),
             ("setup's length", self.setup.len() as u64, 0, SETUP_BYTES_MAX as u64),
@@ -119,10 +125,29 @@ impl MatchSpec {
             ("drop_after_s", self.drop_after_s.into(), 1, DAY_S),
             ("abandon_after_s", self.abandon_after_s.into(), 1, DAY_S),
             ("pause_limit_s", self.pause_limit_s.into(), 0, DAY_S),
-        ];
-        match bounds.into_iter().find(|(_, value, min, max)| !(min..=max).contains(&value)) {
+        ]
+    }
+
+    /// Checks that every setting is within its limits.
+    pub fn check(&self) -> Result<(), SpecError> {
+        match self.bounds().into_iter().find(|(_, value, min, max)| !(min..=max).contains(&value)) {
             Some((field, value, min, max)) => Err(SpecError { field, value, min, max }),
             None => Ok(()),
         }
+    }
+}
+
+/// Gives the API's schema of a [`MatchSpec`] the limits that its `check` applies.
+#[cfg(feature = "internal")]
+fn add_bounds(schema: &mut schemars::Schema) {
+    let settings = schema.get_mut("properties").expect("it is a struct");
+    for (name, _, min, max) in MatchSpec::default().bounds() {
+        if let Some(setting) = settings.get_mut(name) {
+            (setting["minimum"], setting["maximum"]) = (min.into(), max.into());
+        }
+    }
+    // The API works these out for a request that has none.
+    for name in ["seed", "seat_bytes_per_s"] {
+        settings[name].as_object_mut().expect("it is a setting").remove("default");
     }
 }

@@ -71,6 +71,7 @@ spec:
             - --tls=0.0.0.0:7002
             - --udp=0.0.0.0:7002
             - --websocket=0.0.0.0:7003
+            - --webtransport=0.0.0.0:7003
             - --keys=/etc/ironfield/keys
             - --data=/var/lib/ironfield/data
             - --log-format=json
@@ -116,6 +117,7 @@ spec:
             - {name: tls, containerPort: 7002}
             - {name: udp, containerPort: 7002, protocol: UDP}
             - {name: websocket, containerPort: 7003}
+            - {name: webtransport, containerPort: 7003, protocol: UDP}
           # There is no liveness probe: killing a slow host could cost its groups their majority.
           readinessProbe:
             httpGet: {path: /readyz, port: 7000, scheme: HTTPS}

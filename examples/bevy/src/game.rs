@@ -12,7 +12,7 @@ pub struct Unit {
     target: [u8; 2],
 }
 
-pub fn apply_orders(turn: Res<CurrentTurn>, mut units: Query<&mut Unit>) {
+pub fn apply_moves(turn: Res<CurrentTurn>, mut units: Query<&mut Unit>) {
     for input in turn.0.turn().inputs() {
         // An input is whatever bytes a player chose to send, so check it.
         let Ok(target) = input.payload.try_into() else { continue };

@@ -11,7 +11,7 @@ use lockstep::{Connection, Simulate};
 use std::time::Duration;
 
 const FRAME: Duration = Duration::from_millis(16);
-const ORDERS: u8 = 120;
+const MOVES: u8 = 120;
 
 fn main() -> Result<AppExit> {
     let pass = std::env::args().nth(1).ok_or("give a pass")?;
@@ -20,18 +20,18 @@ fn main() -> Result<AppExit> {
         .add_plugins(ScheduleRunnerPlugin::run_loop(FRAME))
         .insert_resource(Connection(SyncCell::new(client)))
         // Chaining fixes the order of the systems, which Bevy would otherwise be free to choose.
-        .add_systems(Simulate, (game::apply_orders, game::walk).chain())
-        .add_systems(Update, (lockstep::perform_requests, give_orders, show_notices).chain())
+        .add_systems(Simulate, (game::apply_moves, game::walk).chain())
+        .add_systems(Update, (lockstep::perform_requests, give_moves, show_notices).chain())
         .run())
 }
 
-/// Stands in for a player's mouse. It gives an order whenever the last one has come back.
-fn give_orders(mut connection: ResMut<Connection>, mut given: Local<u8>) {
+/// Stands in for a player's mouse. It gives a move whenever the last one has come back.
+fn give_moves(mut connection: ResMut<Connection>, mut given: Local<u8>) {
     let client = connection.0.get();
     if client.played_turns() == 0 || client.stats().inputs_waiting > 0 {
         return;
     }
-    if *given == ORDERS {
+    if *given == MOVES {
         client.finish();
     } else if client.send(&[given.wrapping_mul(37), given.wrapping_mul(101)]).is_ok() {
         *given += 1;

@@ -3,7 +3,7 @@
 
 import type { NodeStatus } from "./wire.js";
 
-export const HISTORY_MS = 10 * 60_000;
+const HISTORY_MS = 10 * 60_000;
 /**
  * The interval that a rate is measured over. Turns close ten times a second, so a rate over a
  * single poll would swing by a tenth.

@@ -4,7 +4,7 @@ import { Client, formatHash, periodMs, Runner, SendError } from "ironfield";
 import type { Notice, Pass, Turn } from "ironfield";
 import { referenceGame } from "../../game/game.js";
 import type { Point } from "../../game/map.js";
-import { encodeOrder, type Order } from "../../game/order.js";
+import { encodeMove, type Move } from "../../game/move.js";
 import type { Scene } from "../../game/view/units.js";
 import { step, type World } from "../../game/world.js";
 import { count } from "./format.js";
@@ -64,9 +64,9 @@ export class LiveMatch {
     return { world, before: this.before, progress };
   }
 
-  give(order: Order): void {
+  give(move: Move): void {
     try {
-      this.sentAt.set(this.client.send(encodeOrder(order)), performance.now());
+      this.sentAt.set(this.client.send(encodeMove(move)), performance.now());
     } catch (error) {
       if (!(error instanceof SendError)) throw error;
       this.tell("warn", `Not sent: ${error.message}`);

@@ -2,7 +2,7 @@
 // mine to work it.
 
 import { distance, MINES, onMap, type Point } from "../map.js";
-import type { Order } from "../order.js";
+import type { Move } from "../move.js";
 import { UNITS_PER_SEAT, type World } from "../world.js";
 
 const EVERY_UNIT = (1 << UNITS_PER_SEAT) - 1;
@@ -31,8 +31,8 @@ export class Controls {
     if (this.drag) this.drag.to = to;
   }
 
-  /** Handles the release of the button, and returns the order that it gave, if any. */
-  release(to: Point, world: World): Order | null {
+  /** Handles the release of the button, and returns the move that it gave, if any. */
+  release(to: Point, world: World): Move | null {
     const from = this.drag?.from;
     this.drag = null;
     if (!from) return null;
@@ -48,7 +48,7 @@ export class Controls {
     return null;
   }
 
-  command(to: Point): Order {
+  command(to: Point): Move {
     const [units, mine] = [this.selection, MINES.findIndex((at) => distance(at, to) <= MINE_HIT)];
     if (mine >= 0) return { kind: "gather", units, mine };
     return { kind: "march", units, to: onMap(Math.round(to.x), Math.round(to.y)) };

@@ -1,7 +1,7 @@
 // Draws the battlefield on a canvas of any size. The map is centred, and as large as will fit.
 
 import { MAP_SIZE, type Point } from "../map.js";
-import type { Order } from "../order.js";
+import type { Move } from "../move.js";
 import { Controls } from "./controls.js";
 import { drawGround } from "./ground.js";
 import { circle, faded, fill, stroke, type Pen } from "./shapes.js";
@@ -16,7 +16,7 @@ export class Field {
   private scene: Scene | null = null;
   private controls: Controls | null = null;
   /**
-   * The last order's marker. It is shown at once, so that a click has feedback before its turn
+   * The last move's marker. It is shown at once, so that a click has feedback before its turn
    * arrives.
    */
   private mark: { at: Point; since: number } | null = null;
@@ -26,13 +26,13 @@ export class Field {
   }
 
   /** Lets the mouse command a seat's units. */
-  control(seat: number, give: (order: Order) => void): void {
+  control(seat: number, give: (move: Move) => void): void {
     const { canvas } = this;
     const controls = (this.controls = new Controls(seat));
-    const command = (order: Order | null, at: Point) => {
-      if (!order) return;
+    const command = (move: Move | null, at: Point) => {
+      if (!move) return;
       this.mark = { at, since: performance.now() };
-      give(order);
+      give(move);
     };
     canvas.style.cursor = "crosshair";
     canvas.style.touchAction = "none";

@@ -15,6 +15,7 @@ import { SignalError, type Signal } from "./signals.js";
 import type { SeatStats } from "./smoothness.js";
 import { periodMs, type MatchSpec } from "./spec.js";
 import { Viewer } from "./viewer.js";
+import { askForWebTransport } from "./webtransport.js";
 
 /** Everything that a client needs in order to join. The matchmaker gets it from the HTTP API. */
 export interface Pass {
@@ -57,6 +58,11 @@ export interface Options {
    */
   resync?: boolean;
   /**
+   * Whether turns and inputs also travel in WebTransport datagrams, where the browser and the edge have
+   * them, so that a lost packet delays nothing. The default is true.
+   */
+  webTransport?: boolean;
+  /**
    * The function that opens a WebSocket. In Node, give your own to trust a private certificate
    * authority.
    */
@@ -73,6 +79,8 @@ export interface Stats {
   jitterMs: number;
   /** Whether the client has a standby connection, to use if a turn is late. */
   hasStandby: boolean;
+  /** Whether a WebTransport session is open beside the WebSocket. */
+  hasWebTransport: boolean;
   /** How many times the client has connected again since it first joined. */
   reconnects: number;
   /** How many turns have arrived that the game has not played yet. */
@@ -113,6 +121,7 @@ export class Client {
       fromSeed = false,
       standby = true,
       resync = true,
+      webTransport = true,
       dial = dialDefault,
     } = options;
     this.passFor = { matchId: pass.match_id, seat: pass.seat ?? null };
@@ -121,7 +130,7 @@ export class Client {
       fromSeed,
       standby,
       resync,
-      dial,
+      dial: webTransport ? (url) => dial(askForWebTransport(url)) : dial,
     });
     if (pass.caches?.length) {
       const get = options.fetch ?? fetch;
@@ -235,7 +244,7 @@ export class Client {
     if (hasNoSay) throw new SignalError("over");
     if (!route.current) throw new SignalError("not_connected");
     const to = [...new Set(seats)];
-    signals.admit(performance.now(), to, payload);
+    signals.accept(performance.now(), to, payload);
     route.current.connection.send({ kind: "signal", to, payload });
   }
 
@@ -370,6 +379,7 @@ export class Client {
       roundTripMs: route.current?.roundTripMs ?? 0,
       jitterMs: jitter.meanMs,
       hasStandby: standby.ready !== null,
+      hasWebTransport: route.current?.connection.hasWebTransport ?? false,
       reconnects: Math.max(welcomes - 1, 0),
       turnsWaiting: this.playback.turnsWaiting,
       inputsWaiting: outbox.inputsWaiting,

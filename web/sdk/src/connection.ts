@@ -1,4 +1,4 @@
-// Turns one WebSocket to one edge into a stream of protocol messages.
+// Turns one WebSocket to one edge, and any WebTransport session beside it, into a stream of protocol messages.
 
 import { concatBytes } from "@noble/hashes/utils.js";
 import WebSocket from "#websocket";
@@ -6,6 +6,7 @@ import { FrameSplitter } from "./frames.js";
 import { SERVER_FRAME_MAX } from "./limits.js";
 import { decode, encode, type ClientMessage, type ServerMessage } from "./messages.js";
 import { Malformed } from "./postcard.js";
+import { Datagrams, Merger } from "./webtransport.js";
 
 /** The part of a WebSocket that the client uses. A browser's and the `ws` package's both fit. */
 export interface Socket {
@@ -46,6 +47,9 @@ export class Connection {
   private readonly frames = new FrameSplitter(SERVER_FRAME_MAX);
   private socket: Socket | null = null;
   private isClosed = false;
+  private readonly merger = new Merger();
+  private datagrams: Datagrams | null = null;
+  private written = 0;
 
   constructor(
     dial: Dial,
@@ -72,22 +76,39 @@ export class Connection {
     );
   }
 
+  get hasWebTransport(): boolean {
+    return this.datagrams?.isOpen ?? false;
+  }
+
   /** Sends these in one WebSocket message, so that the edge reads them together. */
   send(...messages: ClientMessage[]): void {
-    this.socket?.send(concatBytes(...messages.map(encode)));
+    const bytes = concatBytes(...messages.map(encode));
+    this.socket?.send(bytes);
+    this.datagrams?.copy(this.written, bytes);
+    this.written += bytes.length;
   }
 
   close(): void {
     const socket = this.socket;
     [this.socket, this.isClosed] = [null, true];
+    this.datagrams?.close();
     socket?.close();
     socket?.terminate?.();
   }
 
   private receive(data: unknown): void {
-    if (typeof data === "string") return this.listener.lost("a text message came");
+    if (typeof data !== "string")
+      return this.deliver(this.merger.pushReliable(new Uint8Array(data as ArrayBuffer)));
+    if (typeof WebTransport === "undefined") return this.listener.lost("a text message came");
+    this.datagrams?.close();
+    this.datagrams = new Datagrams(data, (at, copy) => this.deliver(this.merger.push(at, copy)));
+  }
+
+  private deliver(bytes: Uint8Array): void {
+    // Bytes that have come before may have been long on their way, and are no sign of life.
+    if (bytes.length === 0) return;
     this.listener.heard();
-    this.frames.push(new Uint8Array(data as ArrayBuffer));
+    this.frames.push(bytes);
     try {
       for (let body; this.socket && (body = this.frames.take());) {
         this.listener.message(decode(body));

@@ -74,13 +74,13 @@ export class Failure extends Error {
 
   /**
    * For `cut_off`, how many turns were kept. The servers may have lost a later one, so the match can
-   * go on only as a new one.
+   * go on only as a new one. For `broken_chain`, how many the client has had.
    */
   readonly turns: number | undefined;
 
   /** Creates the error, with the message that belongs to `why`. */
   constructor(why: keyof typeof FAILURES, turns?: number) {
-    super(FAILURES[why] + (turns === undefined ? "" : `; ${turns} turns were kept`));
+    super(FAILURES[why] + (why === "cut_off" ? `; ${turns} turns were kept` : ""));
     this.why = why;
     this.turns = turns;
   }

@@ -27,8 +27,9 @@ interface Pending {
 
 type Report = Action & { kind: "report" | "vouch" };
 
-/** A standing statement by the player, which is sent again on every new connection. */
-type Intent = "ready" | "want_pause" | "outcome" | "finish" | "want_departure" | "leave";
+/** The player's standing statements. They are sent again on every new connection, in this order. */
+const INTENTS = ["ready", "want_pause", "outcome", "want_departure", "finish", "leave"] as const;
+type Intent = (typeof INTENTS)[number];
 
 interface HeldIntent {
   action: ClientMessage;
@@ -132,6 +133,7 @@ export class Outbox {
     [this.retryAt, this.savedAhead] = [null, []];
     for (const input of this.inputs) input.state = "unsent";
     [this.reportsSent, this.reportsHedged, this.reportsDue, this.receipted] = [0, 0, 0, null];
+    if (!this.isLeaving) this.intents.delete("want_departure");
     for (const intent of this.intents.values()) intent.sent = false;
     this.hasSentEarlyOutcome = false;
   }
@@ -192,7 +194,9 @@ export class Outbox {
     // shows that the reports before it have arrived.
     const reportsHeld = this.reports.length > WINDOW_REPORTS;
     const sentInput = this.retryAt === null && !reportsHeld && this.flushInputs(now, send);
-    const intents = [...this.intents.values()].filter(({ sent }) => !sent);
+    const intents = INTENTS.flatMap((kind) => this.intents.get(kind) ?? []).filter(
+      ({ sent }) => !sent,
+    );
     if (!sentInput && intents.length === 0) return;
     this.flushReports(send);
     const isHolding = reportsHeld || this.inputs.at(-1)?.state === "unsent";

@@ -12,10 +12,11 @@ import { Outbox } from "./outbox.js";
 import { ReportedParts } from "./parts.js";
 import { Malformed } from "./postcard.js";
 import { Resync } from "./resync.js";
-import { PROBE_TOKEN, Route, type EdgeConnection } from "./route.js";
+import { PROBE_TOKEN, Route } from "./route.js";
+import type { EdgeConnection } from "./route/conn.js";
 import { Signals } from "./signals.js";
 import { Smoothness } from "./smoothness.js";
-import { periodMs, type MatchSpec } from "./spec.js";
+import { checkPlayable, periodMs, type MatchSpec } from "./spec.js";
 import { Standby } from "./standby.js";
 import { Stream } from "./stream.js";
 import { parseTurn, type Turn } from "./turn.js";
@@ -148,7 +149,7 @@ export class Session {
       [this.seatedFrom, this.departure] = [Infinity, null];
     }
     this.ticket = ticket;
-    this.route.prefer(edges);
+    this.route.edges.prefer(edges);
     this.standby.learn(edges);
     if (this.stage === "failed") this.start();
   }
@@ -195,11 +196,10 @@ export class Session {
 
   flush(): void {
     const [conn, now] = [this.route.current, performance.now()];
-    if (!conn || this.seat === null) return;
+    if (!conn || !this.spec || this.seat === null) return;
+    const messages: ClientMessage[] = [];
     const send = (message: ClientMessage) => {
-      const behind = this.caughtUp ? this.stream.received - this.stream.playback.played : null;
-      const news = this.spec ? this.smoothness.takeNews(now, periodMs(this.spec), behind) : [];
-      conn.connection.send(message, ...news);
+      messages.push(message);
       this.lastSent = now;
     };
     // An input sent before the stream has begun could land in a turn that a snapshot then skips.
@@ -209,6 +209,12 @@ export class Session {
     this.parts.offer(send);
     this.uploads.flush(now, send);
     if (now >= this.lastSent + PING_AFTER_MS) send({ kind: "ping", token: 0 });
+    const last = messages.pop();
+    if (!last) return;
+    for (const message of messages) conn.connection.send(message);
+    const behind = Math.max(this.head, this.stream.received) - this.stream.playback.played;
+    const news = this.smoothness.takeNews(now, periodMs(this.spec), this.caughtUp ? behind : null);
+    conn.connection.send(last, ...news);
   }
 
   /** Acts on what the last turn has shown of the others' worlds. */
@@ -273,7 +279,7 @@ export class Session {
   }
 
   private start(): void {
-    if (!this.route.hasEdges && !this.viewer) return this.fail("no_edges");
+    if (this.route.edges.isEmpty && !this.viewer) return this.fail("no_edges");
     [this.stage, this.chainBreaks, this.cutOffAt] = ["receiving", 0, null];
     let [last, skipped] = [performance.now(), false];
     const tickUnlessLate = () => {
@@ -346,7 +352,7 @@ export class Session {
       const kept = message.why === "ended" ? CUT_OFF.exec(message.detail)?.[1] : undefined;
       if (kept !== undefined) this.cutOff(Number(kept));
       // The last turn ends the session, so this one has had turns that the match has lost.
-      else if (message.why === "ended" && welcomed) this.fail("broken_chain");
+      else if (message.why === "ended" && welcomed) this.fail("broken_chain", this.stream.received);
       else if (welcomed && message.detail.startsWith(TURNS_LOST)) this.fail("turns_lost");
       else if (message.detail.startsWith(SUPERSEDED)) this.fail(message.why);
       else if (message.detail.startsWith(NEEDS_VERSION_2) && versionFor(this.ticket) === 1) {
@@ -363,13 +369,14 @@ export class Session {
     } else if (message.kind !== "alive" && message.kind !== "pong") {
       throw new Malformed("a message before the welcome");
     }
-    if (this.stream.isFlowing) this.route.downloadPatienceMs = 0;
+    if (this.stream.isFlowing) this.route.liveness.downloadPatienceMs = 0;
     this.completeIfLeft();
     this.flush();
   }
 
   private readWelcome(conn: EdgeConnection, welcome: Welcome): void {
     const { spec, seat, head, firstSeq, silenceMs } = welcome;
+    checkPlayable(spec);
     // While this attempt asked for a snapshot, the old connection may have delivered one.
     const outdated = this.stream.isFlowing && conn.start?.kind !== "turn";
     const known = Object.values(this.spec ?? spec);
@@ -393,8 +400,8 @@ export class Session {
     this.uploads.rewind();
     this.parts.isOffered = false;
     this.askForDeparture(conn);
-    const patience = this.route.downloadPatienceMs * (this.stream.isDownloading ? 2 : 1);
-    this.route.downloadPatienceMs = Math.min(
+    const patience = this.route.liveness.downloadPatienceMs * (this.stream.isDownloading ? 2 : 1);
+    this.route.liveness.downloadPatienceMs = Math.min(
       patience || DOWNLOAD_PATIENCE_MS,
       DOWNLOAD_PATIENCE_MS_MAX,
     );
@@ -434,7 +441,7 @@ export class Session {
         this.smoothness.pings = message.seats;
         return;
       case "advice":
-        this.route.advice = message;
+        this.route.advised(message.isCongested, message.down);
         return;
       case "leave_refused":
         return this.outbox.leaveRefused();
@@ -481,7 +488,7 @@ export class Session {
       // Once a turn has followed from a snapshot's link, the snapshot is not to blame.
       const last = this.stream.received - 1;
       if (this.stream.playback.snapshotTurn === last) this.reject(last);
-      else this.fail("broken_chain");
+      else this.fail("broken_chain", this.stream.received);
     }
   }
 

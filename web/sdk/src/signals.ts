@@ -44,7 +44,7 @@ export class Signals {
   private paidAt = 0;
 
   /** Checks a signal that is about to be sent, and charges it to the seat's rate. */
-  admit(now: number, to: number[], payload: Uint8Array): void {
+  accept(now: number, to: number[], payload: Uint8Array): void {
     const isSeat = (seat: number) => Number.isInteger(seat) && seat >= 0 && seat < SEATS_MAX;
     if (!to.every(isSeat)) throw new SignalError("bad_seat");
     if (payload.length > BYTES_MAX) throw new SignalError("too_large");

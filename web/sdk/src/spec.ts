@@ -1,4 +1,4 @@
-import type { Reader } from "./postcard.js";
+import { Malformed, type Reader } from "./postcard.js";
 
 /** A match's settings, fixed when it is created. */
 export interface MatchSpec {
@@ -46,6 +46,16 @@ export function readSpec(from: Reader): MatchSpec {
     abandonAfterS: from.u32(),
     pauseLimitS: from.u32(),
   };
+}
+
+/** The most memory that a snapshot's header may make a client set aside. */
+const SNAPSHOT_BYTES_MAX = 64 << 20;
+
+/** Throws unless the settings that a client divides or allocates by are within their limits. */
+export function checkPlayable(spec: MatchSpec): MatchSpec {
+  if (spec.turnHz > 0 && spec.hashEveryTurns > 0 && spec.snapshotBytesMax <= SNAPSHOT_BYTES_MAX)
+    return spec;
+  throw new Malformed("settings that no match can have");
 }
 
 /** Returns the time between two turns of the match, in milliseconds. */

@@ -9,8 +9,9 @@
 
 import { Connection, type Dial } from "./connection.js";
 import { versionFor, type EdgeAddress, type ServerMessage } from "./messages.js";
-import { shareAnAddress } from "./path.js";
-import { EDGES_MAX, type OpenConnection } from "./route.js";
+import { pathAllowanceMs, shareAnAddress } from "./path.js";
+import type { OpenConnection } from "./route/conn.js";
+import { EDGES_MAX } from "./route/edges.js";
 
 /**
  * How long after a welcome, or the loss of a standby, the next is dialled. Tens of thousands of
@@ -141,8 +142,11 @@ export class Standby {
   /** `allowanceMs` is what the path adds to each wait. */
   tick(now: number, allowanceMs: number): void {
     for (const conn of [this.ready, this.attempt]) {
-      const timeoutMs = ANSWER_TIMEOUT_MS * 2 ** (conn === this.attempt ? this.doublings : 0);
-      if (conn?.awaitsAnswer && now >= conn.askedAt + timeoutMs + allowanceMs) this.drop(conn);
+      const timeoutMs =
+        conn === this.attempt
+          ? ANSWER_TIMEOUT_MS * 2 ** this.doublings + allowanceMs
+          : ANSWER_TIMEOUT_MS + pathAllowanceMs(conn?.roundTripMs ?? 0);
+      if (conn?.awaitsAnswer && now >= conn.askedAt + timeoutMs) this.drop(conn);
     }
     const { ready } = this;
     if (ready && !ready.awaitsAnswer && now >= ready.askedAt + PING_EVERY_MS) {

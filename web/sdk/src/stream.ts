@@ -64,9 +64,8 @@ export class Stream {
   /** Adds a chunk to the download. If that completes an invalid snapshot, returns its turn. */
   chunk(bytes: Uint8Array): number | null {
     const { download } = this;
-    if (!download || download.len + bytes.length > download.packed.length) {
-      throw new Malformed("a chunk that is part of no snapshot");
-    }
+    if (!download) throw new Malformed("a chunk that is part of no snapshot");
+    if (download.len + bytes.length > download.packed.length) return download.header.claim.turn;
     download.packed.set(bytes, download.len);
     download.len += bytes.length;
     if (download.len < download.packed.length) return null;

@@ -8,7 +8,7 @@ import type { Failure } from "./notice.js";
 import { Pacing, reserve } from "./pacing.js";
 import { Malformed, type Reader } from "./postcard.js";
 import type { Session } from "./session.js";
-import { readSpec, type MatchSpec } from "./spec.js";
+import { checkPlayable, readSpec, type MatchSpec } from "./spec.js";
 import { parseTurn } from "./turn.js";
 
 const HEAD_EVERY_MS = 1000;
@@ -132,7 +132,7 @@ export class Viewer {
       case "head":
         return this.readHead(from.finish(readHead(from)));
       case "spec":
-        [session.spec, this.isInterrupted] = [from.finish(readSpec(from)), false];
+        [session.spec, this.isInterrupted] = [checkPlayable(from.finish(readSpec(from))), false];
         return this.welcome();
       case "offer":
         return this.readOffer(from.finish(readOffer(from)));

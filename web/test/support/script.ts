@@ -1,6 +1,7 @@
 // Edges that do only what a test tells them, on a clock that moves only when told.
 
 import { bytesToHex } from "@noble/hashes/utils.js";
+import assert from "node:assert/strict";
 import type { TestContext } from "node:test";
 import { Client, Runner, type Game, type Notice, type Options } from "../../sdk/src/index.js";
 import { encode, type ClientMessage, type SnapshotClaim } from "../../sdk/src/messages.js";
@@ -165,6 +166,8 @@ export function scripted(
   let now = 0;
   t.mock.method(performance, "now", () => now);
   t.mock.timers.enable({ apis: ["setInterval"] });
+  // Not a mock, which would keep every call.
+  console.assert = (holds, invariant) => assert(holds, invariant);
   const dialed: Edge[] = [];
   const dial = (url: string) => (dialed.push(new Edge(url)), dialed.at(-1) as never);
   const edges = urls.map((websocket, index) => ({ node: index + 1, websocket }));

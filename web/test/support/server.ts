@@ -88,7 +88,7 @@ export interface Host {
   keyOf(scope: string): string;
 }
 
-/** Three hosts that speak only TLS: https, and wss. */
+/** Three hosts that speak only TLS: https, and wss with WebTransport. */
 export async function startHosts(t: TestContext, ...more: string[]): Promise<Host[]> {
   const [binary, folder] = [program("ironfield"), mkdtempSync(join(tmpdir(), "ironfield-web-"))];
   const keys = join(folder, "keys");
@@ -105,7 +105,13 @@ export async function startHosts(t: TestContext, ...more: string[]): Promise<Hos
   const markers = mkdtempSync("/dev/shm/ironfield-markers-");
   const env = { ...process.env, RUNTIME_DIRECTORY: markers };
   const hosts = places.map((place) => {
-    const flags = { ...place, keys, data: join(folder, `host-${place.id}`), threads: 1 };
+    const flags = {
+      ...place,
+      webtransport: place.websocket,
+      keys,
+      data: join(folder, `host-${place.id}`),
+      threads: 1,
+    };
     const args = Object.entries(flags).map(([flag, value]) => `--${flag}=${value}`);
     const process = spawn(binary, ["host", ...args, ...peers, ...more], { stdio: "ignore", env });
     return { id: place.id, api: new Api(`https://${place.api}`, key, ca), process, keyOf };

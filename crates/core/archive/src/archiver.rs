@@ -2,18 +2,16 @@
 //! and its batch of the results feed.
 
 use crate::copies::{Copies, Step};
-use crate::feed::{Begun, FeedWriter};
+use crate::feed::{Begun, FeedWriter, RequestId};
+use crate::heads::Head;
 use crate::heads::hearers;
-use crate::{Head, Keeper, Name, Storage, with_failure_domains};
+use crate::keeper::{Keeper, Storage, with_failure_domains};
+use crate::name::Name;
 use bytes::Bytes;
 use ironfield_protocol::NodeId;
 use ironfield_protocol::api::{FeedEvent, MatchStatus};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-
-/// Names one call of [`Archiver::archive`] or [`Archiver::announce_divergences`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct RequestId(u64);
 
 /// Names the write of one object to one host.
 #[derive(Clone, Copy, Debug)]
@@ -110,6 +108,16 @@ impl<R: Clone> Archiver<R> {
     /// Sets the cell's hosts, this one included, for the objects that are begun from now on.
     pub fn set_keepers(&mut self, keepers: Vec<Keeper>) {
         self.keepers = with_failure_domains(keepers);
+    }
+
+    /// Sets the stream of the batches that are begun from now on.
+    pub fn set_stream(&mut self, stream: u64) {
+        self.feed.set_stream(stream);
+    }
+
+    /// The stream of the batch that was begun last.
+    pub fn stream(&self) -> u64 {
+        self.feed.stream()
     }
 
     /// Sets the time with which batches of the feed are dated from now on.

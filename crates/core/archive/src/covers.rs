@@ -6,8 +6,8 @@
 //! objects keep it true for as long as [their writes](crate::copies) need two zones, and any host that sees
 //! otherwise withdraws it.
 
-use crate::Keeper;
 use crate::copies::has_spare_zone;
+use crate::keeper::Keeper;
 use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -85,8 +85,8 @@ fn zone_of(host: NodeId, keepers: &[Keeper]) -> BTreeSet<NodeId> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Storage;
     use crate::copies::{Copies, Step};
+    use crate::keeper::Storage;
 
     const HOST: NodeId = NodeId(1);
 

@@ -3,7 +3,8 @@
 //! Each run of each host writes its own stream of numbered batches, one batch at a time. So no
 //! clock orders the feed, and no host has to agree with another.
 
-use crate::{Head, Name, RequestId};
+use crate::heads::Head;
+use crate::name::Name;
 use ironfield_protocol::api::{FeedEvent, MatchStatus};
 use ironfield_protocol::{MatchId, TurnNumber};
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,10 @@ pub struct Batch {
     pub cut_offs: Vec<FeedEvent>,
 }
 
+/// Names one request to an [`Archiver`](crate::Archiver).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RequestId(pub(crate) u64);
+
 /// Events, and the requests that are complete once those events are stored.
 #[derive(Default)]
 struct Pending {
@@ -43,12 +48,14 @@ pub enum Begun {
 
 pub struct FeedWriter {
     stream: u64,
+    /// The stream of the next batch. That names no batch of another.
+    next_stream: u64,
     /// The number of the next batch. No number is used twice, because a write that seemed to fail
     /// may still have been stored.
     next_number: u64,
     /// The last batch that was stored, and when.
     last_stored: Option<(u64, u64)>,
-    head: Option<Head>,
+    head: Option<(u64, Head)>,
     /// The statuses that are in stored batches of which no other host has yet heard.
     unheard: BTreeSet<Name>,
     queued: Pending,
@@ -60,6 +67,7 @@ impl FeedWriter {
     pub fn new(stream: u64) -> FeedWriter {
         FeedWriter {
             stream,
+            next_stream: stream,
             next_number: 0,
             last_stored: None,
             head: None,
@@ -68,6 +76,16 @@ impl FeedWriter {
             writing: None,
             announced: BTreeSet::new(),
         }
+    }
+
+    pub fn set_stream(&mut self, stream: u64) {
+        if std::mem::replace(&mut self.next_stream, stream) != stream {
+            self.unheard.clear();
+        }
+    }
+
+    pub fn stream(&self) -> u64 {
+        self.stream
     }
 
     /// The match's divergences that this host has not put in the feed.
@@ -100,6 +118,9 @@ impl FeedWriter {
             return Some(Begun::AlreadyStored);
         }
         let (cut_offs, events) = events.partition(|it| matches!(it, FeedEvent::CutOff { .. }));
+        if self.stream != self.next_stream {
+            (self.stream, self.last_stored) = (self.next_stream, None);
+        }
         let name = Name::Batch { stream: self.stream, number: self.next_number };
         let (previous, stored_at) = self.last_stored.unzip();
         let previous_unix_s = stored_at.unwrap_or_default();
@@ -115,14 +136,15 @@ impl FeedWriter {
         let events = std::mem::take(&mut self.writing.as_mut().expect("a batch was begun").events);
         let number = self.next_number - 1;
         self.last_stored = Some((number, unix_s));
-        self.head = Some(Head::after(self.head, number, unix_s));
+        let earlier = self.head.filter(|it| it.0 == self.stream).map(|it| it.1);
+        self.head = Some((self.stream, Head::after(earlier, number, unix_s)));
         self.unheard.extend(events.iter().filter_map(status_in));
         self.note_announced(&events);
     }
 
     /// The stream and its head, once a batch has been stored.
     pub fn head(&self) -> (u64, Head) {
-        (self.stream, self.head.expect("a batch has been stored"))
+        self.head.expect("a batch has been stored")
     }
 
     /// Returns the requests that were waiting for the batch.

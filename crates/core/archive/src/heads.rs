@@ -5,7 +5,7 @@
 //! but one zone or machine answer knows of every batch that matters. Any other has to list.
 
 use crate::copies::has_spare_zone;
-use crate::{Keeper, PAGE_EVENTS, Positions, with_failure_domains};
+use crate::keeper::{Keeper, with_failure_domains};
 use ironfield_protocol::{CellId, Digest, NodeId, frame};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +15,13 @@ pub type Stream = (u64, CellId);
 
 /// The numbers of some batches, each with a date no later than its own, unless it has just been listed.
 pub type Unread = BTreeMap<u64, Option<u64>>;
+
+/// A page ends with the batch that takes it past this many events. The result of a large match counts
+/// once for every eight seats.
+pub const PAGE_EVENTS: usize = 500;
+
+/// The next batch to read in each stream.
+pub type Positions = BTreeMap<u64, u64>;
 
 /// A head vouches for the batches of this long at most, since it has one date for them all.
 const UNBROKEN_S_MAX: u64 = 3600;

@@ -2,21 +2,15 @@
 //!
 //! Each batch names and dates the one before it, which reveals any that a listing has missed.
 
-use crate::{Batch, Stream, Unread};
+use crate::feed::Batch;
+use crate::heads::{PAGE_EVENTS, Positions, Stream, Unread};
 use ironfield_protocol::api::FeedEvent;
 use ironfield_protocol::limits::SMALL_MATCH_SEATS;
 use std::collections::BTreeMap;
 
-/// A page ends with the batch that takes it past this many events. The result of a large match counts
-/// once for every eight seats.
-pub const PAGE_EVENTS: usize = 500;
-
 /// The most batches that are fetched ahead of the cursor. It is fewer until one has shown how much they hold.
 pub const FETCHES_MAX: usize = 96;
 const FIRST_FETCHES: usize = 32;
-
-/// The next batch to read in each stream.
-pub type Positions = BTreeMap<u64, u64>;
 
 /// A stream, and the number of a batch in it.
 pub type BatchId = (Stream, u64);

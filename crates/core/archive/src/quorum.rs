@@ -1,12 +1,18 @@
 //! Whether the hosts that have just answered may speak for their cell.
 
-use crate::{Keeper, with_failure_domains};
+use crate::keeper::{Keeper, with_failure_domains};
 use ironfield_protocol::NodeId;
 use std::collections::BTreeSet;
 
+/// Whether the `heard` are most of the `hosts`, not counting the `lost`.
+pub fn is_quorum(heard: &[NodeId], hosts: &[Keeper], lost: &[NodeId]) -> bool {
+    let hosts = hosts.iter().filter(|it| !lost.contains(&it.id)).cloned().collect();
+    is_majority(hosts, |host| heard.contains(&host))
+}
+
 /// Whether most of the machines of these hosts have one that `has_answered`. Machines are counted, so that
 /// the loss of any one leaves a majority, however many hosts it ran.
-pub fn is_majority(hosts: Vec<Keeper>, has_answered: impl Fn(NodeId) -> bool) -> bool {
+fn is_majority(hosts: Vec<Keeper>, has_answered: impl Fn(NodeId) -> bool) -> bool {
     let hosts = with_failure_domains(hosts);
     let all = BTreeSet::from_iter(hosts.iter().map(|it| &it.machine));
     let heard = hosts.iter().filter(|it| has_answered(it.id)).map(|it| &it.machine);

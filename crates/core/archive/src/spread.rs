@@ -2,7 +2,7 @@
 //!
 //! New objects and repair both choose by this one rule.
 
-use crate::{COPIES_NEEDED, COPIES_WANTED, Keeper};
+use crate::keeper::{COPIES_NEEDED, COPIES_WANTED, Keeper};
 use ironfield_protocol::NodeId;
 
 /// The machines and the zones that have an object.

@@ -12,7 +12,7 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnId(pub usize);
 
-/// Where a connection comes from, as far as the admission gate needs to know.
+/// Where a connection comes from, as far as the gate needs to know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Source {
     pub ip: IpAddr,
@@ -122,9 +122,6 @@ pub struct Settings {
     pub seats_per_task: usize,
     pub page_cache_bytes: usize,
     pub snapshot_cache_bytes: usize,
-    /// Whether the scheduler puts live turns before other work, and fetches from hosts are limited.
-    /// It is turned off only to measure what that gains.
-    pub budgets: bool,
 }
 
 impl Default for Settings {
@@ -141,7 +138,6 @@ impl Default for Settings {
             seats_per_task: 64,
             page_cache_bytes: 16 << 20,
             snapshot_cache_bytes: 64 << 20,
-            budgets: true,
         }
     }
 }

@@ -26,26 +26,27 @@ mod prefetch;
 mod settled;
 mod sweep;
 mod tasks;
+mod timeouts;
 mod upstream;
 
-pub use client::alternatives::OtherEdge;
-pub use client::lines::Reading;
+pub use client::line::Reading;
+pub use client::other_edges::OtherEdge;
 pub use interface::{
     ConnId, Job, LATE_BY_MS, PassUse, SeatWrite, Settings, SocketKind, Source, Stats, Task,
     UpstreamEffect, refusal,
 };
 pub use overload::capacity::NON_PLAYERS_STOP_AT_PERCENT;
 pub use prefetch::Upcoming;
-pub use sweep::SWEEP;
+pub use timeouts::SWEEP;
 
 use catch_up::{pages, snapshots};
-use client::{advice, alternatives, conn, standby, table};
+use client::{conn, current_advice, other_edges, standby_state, table};
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_protocol::{CellId, NodeId, Time};
 use overload::{capacity, debts, gate, pairing, scheduler, strain};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use upstream::{connection, routing};
+use upstream::{connection, leaders};
 
 /// The whole state of one edge thread. Each module of this crate adds the methods for one subject.
 pub struct Edge {
@@ -61,7 +62,7 @@ pub struct Edge {
     /// Connections that have been sent `Bye` and have not closed yet, in the order of eviction.
     lingering: BTreeSet<conn::Lingerer>,
     capacity: capacity::Capacity,
-    standbys: standby::Standbys,
+    standbys: standby_state::Standbys,
     debts: debts::Debts,
     next_serial: u64,
     /// The time spent on tasks other than players' inputs and turns, and when the present one began.
@@ -69,20 +70,19 @@ pub struct Edge {
     sheddable_since: Option<Time>,
 
     feeds: feed::Feeds,
-    fan_out: feed::fan_out::FanOut,
+    fan_out: feed::writes::FanOut,
     pages: pages::Pages,
     snapshots: snapshots::Snapshots,
 
     upstreams: BTreeMap<NodeId, connection::Upstream>,
-    routing: routing::Routing,
+    routing: leaders::Routing,
 
-    /// How far the current sweep has got.
-    sweep: sweep::Sweep,
+    sweep: Sweep,
     strain: strain::Strain,
     pairing: pairing::Pairing,
-    alternatives: alternatives::Alternatives,
-    advice: advice::Advice,
-    lines: client::lines::Lines,
+    alternatives: other_edges::Alternatives,
+    advice: current_advice::Advice,
+    lines: client::line::Lines,
     draining: bool,
     short_of_memory: bool,
     /// The counters of [`Stats`]. Its gauges are filled in by [`Edge::stats`].
@@ -97,27 +97,27 @@ impl Edge {
             keys,
             unix_s: 0,
             conns: table::Conns::with_capacity(settings.clients_max),
-            scheduler: scheduler::Scheduler::new(settings.budgets),
+            scheduler: scheduler::Scheduler::default(),
             gate: gate::Gate::default(),
             reading: None,
             lingering: BTreeSet::new(),
             capacity: capacity::Capacity::new(&settings),
-            standbys: standby::Standbys::default(),
+            standbys: standby_state::Standbys::default(),
             debts: debts::Debts::default(),
             sheddable: Duration::ZERO,
             sheddable_since: None,
             next_serial: u64::from(seed) << 16,
             feeds: feed::Feeds::default(),
-            fan_out: feed::fan_out::FanOut::default(),
+            fan_out: feed::writes::FanOut::default(),
             pages: pages::Pages::new(settings.page_cache_bytes),
             snapshots: snapshots::Snapshots::new(settings.snapshot_cache_bytes),
             upstreams: BTreeMap::new(),
-            routing: routing::Routing::default(),
-            sweep: sweep::Sweep::default(),
+            routing: leaders::Routing::default(),
+            sweep: Sweep::default(),
             strain: strain::Strain::default(),
             pairing: pairing::Pairing::default(),
-            alternatives: alternatives::Alternatives::default(),
-            advice: advice::Advice::default(),
+            alternatives: other_edges::Alternatives::default(),
+            advice: current_advice::Advice::default(),
             lines: Default::default(),
             draining: false,
             short_of_memory: false,
@@ -141,7 +141,7 @@ impl Edge {
     }
 
     /// Says whether the driver's buffers are over their budget. While they are, only players are
-    /// admitted.
+    /// accepted.
     pub fn set_short_of_memory(&mut self, short: bool) {
         self.short_of_memory = short;
     }
@@ -173,4 +173,14 @@ impl Edge {
             ..self.counts
         }
     }
+}
+
+/// How far the current sweep has got.
+#[derive(Default)]
+struct Sweep {
+    started_at: Time,
+    next_conn: usize,
+    next_feed: usize,
+    /// How many clients it has asked to move off a slow path.
+    moves: usize,
 }

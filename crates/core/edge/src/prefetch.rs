@@ -77,7 +77,7 @@ impl Edge {
         }
         // A write usually follows the arrival of its turn, which has just loaded the feed.
         if let Upcoming::Read(_) = task
-            && let Some(Conn { state: ConnState::Admitted(client), .. }) = entry
+            && let Some(Conn { state: ConnState::Joined(client), .. }) = entry
             && let Client { feed, role: Role::Player(player), .. } = client
         {
             if depth == Depth::Child {

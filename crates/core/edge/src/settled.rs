@@ -6,11 +6,12 @@
 
 use crate::client::conn::{Client, Conn, ConnState, Cursor, Role};
 use crate::feed::{Feed, FeedKey, FeedState};
-use crate::sweep::{alive_after, player_silence_max};
+use crate::timeouts::{PING_MISSED_AFTER, PLAYER_SILENT_FOR_MAX, alive_after};
 use crate::upstream::connection::Upstream;
 use crate::upstream::second_path::ALARM_AFTER;
 use crate::{ConnId, Edge};
 use ironfield_protocol::Time;
+use std::time::Duration;
 
 /// Whether the host answers, and its clients need not move to another edge.
 pub fn is_sound(now: Time, upstream: &Upstream) -> bool {
@@ -27,7 +28,7 @@ impl Edge {
                 && conn.notices.is_empty()
         };
         let until = self.conns.get(id).filter(is_idle).and_then(|conn| match &conn.state {
-            ConnState::Admitted(client) if conn.has_heard(&self.advice) => {
+            ConnState::Joined(client) if conn.has_heard(&self.advice) => {
                 let feed = &self.feeds[client.feed];
                 (wants_only_turns(now, client, feed) && self.is_live(now, feed))
                     .then(|| conn.heard_at + player_silence_max(feed))
@@ -82,4 +83,10 @@ fn wants_only_turns(now: Time, client: &Client, feed: &Feed) -> bool {
         && player.has_claimed_seat
         && !player.unsaved.needs_visits()
         && !(player.wants_departure && player.departure.is_some())
+}
+
+/// How long one of the feed's players may send nothing.
+pub fn player_silence_max(feed: &Feed) -> Duration {
+    let drop_after_s = feed.spec.as_ref().map_or(u32::MAX, |spec| spec.drop_after_s);
+    Duration::from_secs(drop_after_s.into()).clamp(PING_MISSED_AFTER, PLAYER_SILENT_FOR_MAX)
 }

@@ -6,90 +6,20 @@
 
 use crate::client::conn::{ConnState, Cursor, Role};
 use crate::client::leaving::{Disconnect, refused};
-use crate::feed::{Feed, FeedKey, FeedState};
+use crate::feed::{FeedKey, FeedState};
 use crate::overload::scheduler::{Class, TURN_WAIT_MAX, Work};
-use crate::settled::is_sound;
+use crate::settled::{is_sound, player_silence_max};
+use crate::timeouts::{
+    BLOCKED_FOR_MAX, LEADERLESS_FOR_MAX, LINGER, PLAYER_SILENT_FOR_MAX, RELAYED_FOR_MAX,
+    SLOW_READER_AFTER, SWEEP, UNAUTHENTICATED_FOR_MAX, UNWANTED_CELL_KEPT_FOR,
+    UNWANTED_FEED_KEPT_FOR, WAITING_FOR_MAX, alive_after,
+};
 use crate::upstream::cut_off::NO_LEADER;
-use crate::{ConnId, Edge};
+use crate::{ConnId, Edge, Sweep};
 use ironfield_protocol::Time;
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::format::Needs;
-use ironfield_protocol::upstream::{ELECTION_TIMEOUT, ToHost};
-use std::time::Duration;
-
-/// How often each connection and feed is visited. The driver does its own periodic work as often.
-pub const SWEEP: Duration = Duration::from_millis(50);
-
-/// How long a connection may take to show a ticket. It is enough for TLS on a lossy path, and a long one adds to it.
-const UNAUTHENTICATED_FOR_MAX: Duration = Duration::from_secs(5);
-
-/// How long a client has to read its `Bye` and close the connection.
-const LINGER: Duration = Duration::from_secs(15);
-
-/// How long a player or standby may send nothing before it is disconnected. It should ping every 5
-/// s, so by then it has missed three pings.
-pub const PLAYER_SILENT_FOR_MAX: Duration = Duration::from_secs(16);
-
-/// A player that has been silent for longer has missed a ping, and counts as away since it was last
-/// heard. In a match that drops seats sooner than the limit above, it is disconnected as soon, but never before this.
-pub const PING_MISSED_AFTER: Duration = Duration::from_secs(8);
-
-/// How long a client's socket may stay full before the client is disconnected.
-const BLOCKED_FOR_MAX: Duration = Duration::from_secs(30);
-
-/// A client whose socket has been full for this long is a slow reader. Its leader is told before the client is
-/// disconnected, since this edge may not last that long.
-const SLOW_READER_AFTER: Duration = Duration::from_secs(5);
-
-/// How long the edge may keep a client waiting without any progress, whatever the cause, before it
-/// sends the client to another edge. Clients time only silence, and `Alive` hides such a wait from
-/// them. With a sweep on either side it is under 5 s, and it allows a lost request to be repeated.
-const WAITING_FOR_MAX: Duration = Duration::from_millis(4500);
-
-/// How long a client is kept while its match has no leader that this edge hears. It outlasts the
-/// slowest failover that is not stuck, and leaves the client time to move within P8 (failover
-/// within 2 s).
-pub const LEADERLESS_FOR_MAX: Duration = ELECTION_TIMEOUT.saturating_mul(3);
-
-/// The same limit while a follower is relaying the match's turns. The client still gets its turns
-/// then, but its inputs are stuck, and P7 (refusals only in failover) gives them 2 s. This is those
-/// 2 s, less the time to notice the stall (a ping's interval and a sweep), to dial another edge
-/// over what may be the same bad path, and to wait for a turn.
-pub const RELAYED_FOR_MAX: Duration = Duration::from_millis(1350);
-
-/// How long a feed stays open after its last client has left. A player that loses its connection is
-/// usually back at once, and then finds the feed still open.
-const UNWANTED_FEED_KEPT_FOR: Duration = Duration::from_secs(1);
-
-/// How long the edge stays connected to another cell after the last client of that cell has left.
-const UNWANTED_CELL_KEPT_FOR: Duration = Duration::from_secs(30);
-
-/// How long a client may be sent nothing before it is sent `Alive`.
-pub fn alive_after(period: Duration) -> Duration {
-    period + Duration::from_millis(100)
-}
-
-/// The longest silence that a client is told to expect: [`alive_after`], plus a sweep and some
-/// slack for a busy machine.
-pub fn silence_max(period: Duration) -> Duration {
-    alive_after(period) + SWEEP + Duration::from_millis(150)
-}
-
-/// How long one of the feed's players may send nothing.
-pub fn player_silence_max(feed: &Feed) -> Duration {
-    let drop_after_s = feed.spec.as_ref().map_or(u32::MAX, |spec| spec.drop_after_s);
-    Duration::from_secs(drop_after_s.into()).clamp(PING_MISSED_AFTER, PLAYER_SILENT_FOR_MAX)
-}
-
-/// How far the current sweep has got.
-#[derive(Default)]
-pub struct Sweep {
-    started_at: Time,
-    next_conn: usize,
-    next_feed: usize,
-    /// How many clients it has asked to move off a slow path.
-    pub moves: usize,
-}
+use ironfield_protocol::upstream::ToHost;
 
 impl Edge {
     /// Advances the sweep. Call this at least every 25 ms, after passing in whatever the hosts have
@@ -216,7 +146,7 @@ impl Edge {
         self.visit_player(now, id);
         let Some(conn) = self.conns.get(id) else { return Ok(()) };
         let client = match &conn.state {
-            ConnState::Admitted(client) => client,
+            ConnState::Joined(client) => client,
             ConnState::Standby(_) if now - conn.heard_at >= PLAYER_SILENT_FOR_MAX => {
                 return Err((CloseReason::TimedOut, "a standby must send something every 5 s"));
             }
@@ -242,7 +172,15 @@ impl Edge {
             if !self.routing.is_cell_reachable && feed.match_id.cell() == self.settings.cell {
                 return Err((CloseReason::Unreachable, "this edge is cut off from its cell"));
             }
-            let timeout = if feed.is_relayed(now) { RELAYED_FOR_MAX } else { LEADERLESS_FOR_MAX };
+            let is_sealed = self.routing.leader_of(feed.match_id).is_some_and(|it| it.is_sealed());
+            let timeout = if is_sealed {
+                // No turn can be late and no successor will come, so even a distant replica is worth the wait.
+                WAITING_FOR_MAX
+            } else if feed.is_relayed(now) {
+                RELAYED_FOR_MAX
+            } else {
+                LEADERLESS_FOR_MAX
+            };
             if now - since.max(client.since) >= timeout {
                 self.routing.cut_off.sent_away_at.insert((feed.match_id, client.role.grant()), now);
                 return Err(NO_LEADER);
@@ -294,7 +232,7 @@ impl Edge {
     /// socket is full, or that has every turn which it may see, is not waiting for the edge.
     fn check_progress(&mut self, now: Time, id: ConnId) -> Result<(), Disconnect> {
         let Some(conn) = self.conns.get_mut(id) else { return Ok(()) };
-        let ConnState::Admitted(client) = &mut conn.state else { return Ok(()) };
+        let ConnState::Joined(client) = &mut conn.state else { return Ok(()) };
         let feed = &self.feeds[client.feed];
         let visible = feed.visible(client.role.urgency());
         let has_all = matches!(client.cursor(feed), Cursor::Turn(next) if next >= visible);
@@ -313,7 +251,7 @@ impl Edge {
     /// Queues a write for a client, if it is owed anything or must be told that the edge is alive.
     fn schedule(&mut self, now: Time, id: ConnId) {
         let Some(conn) = self.conns.get_mut(id) else { return };
-        let ConnState::Admitted(client) = &mut conn.state else { return };
+        let ConnState::Joined(client) = &mut conn.state else { return };
         let (feed, class) = (&self.feeds[client.feed], client.role.write_class());
         // A second write would only keep two turns from sharing one.
         if class == Class::Turn

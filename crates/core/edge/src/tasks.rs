@@ -64,10 +64,10 @@ impl Edge {
     /// already.
     pub fn closed(&mut self, now: Time, conn: ConnId) {
         self.release(now, conn);
-        if let Some(Conn { state: ConnState::Lingering { since }, was_admitted, .. }) =
+        if let Some(Conn { state: ConnState::Lingering { since }, has_joined, .. }) =
             self.conns.remove(conn)
         {
-            self.lingering.remove(&Lingerer { was_admitted, since, id: conn });
+            self.lingering.remove(&Lingerer { has_joined, since, id: conn });
         }
     }
 
@@ -103,8 +103,8 @@ impl Edge {
                 return self.gate.queue_read(now, id, &mut self.scheduler);
             }
             // Closing a socket costs more than writing a turn, and thousands may close at once.
-            ConnState::Admitted(_) | ConnState::Standby(_) if conn.has_hung_up => Class::Resume,
-            ConnState::Admitted(client) => client.role.read_class(),
+            ConnState::Joined(_) | ConnState::Standby(_) if conn.has_hung_up => Class::Resume,
+            ConnState::Joined(client) => client.role.read_class(),
             // What a standby brings is only a copy or a request for one, so it overtakes no turn.
             ConnState::Standby(standby) if standby.is_a_players() => Class::Turn,
             ConnState::Standby(_) => Class::Spectator,

@@ -6,11 +6,11 @@
 //! A host that stops sending is first *suspected* by the [`failure_detector`], which starts
 //! elections. Later it is *silent*, and gets no new work. Last it is *given up*, and is replaced.
 
-pub mod admissions;
 pub mod ages;
 pub mod contact;
 pub mod decisions;
 pub mod departures;
+pub mod enrolments;
 pub mod failure_detector;
 pub mod formats;
 pub mod incarnation;
@@ -168,7 +168,7 @@ impl Cell {
     }
 
     pub fn pass_over_removed_hosts(&mut self) {
-        self.revoke_admissions();
+        self.revoke_enrolments();
         self.drop_former_hosts();
     }
 

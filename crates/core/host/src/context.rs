@@ -1,5 +1,9 @@
 //! What all the groups of a host share.
 
+mod budgets;
+pub mod clocks;
+mod condition;
+
 use crate::api::call::Health;
 use crate::cell::Cell;
 use crate::cell::failure_detector::FailureDetector;
@@ -7,13 +11,14 @@ use crate::cell::formats::Formats;
 use crate::cell::incarnation::Incarnation;
 use crate::cell::reach::Reach;
 use crate::cell::register::Register;
+use crate::context::budgets::Budgets;
+use crate::context::clocks::{OwnStalls, WallClock};
+use crate::context::condition::Condition;
 use crate::feeds::Feeds;
 use crate::ids::{SegmentId, SegmentNumber};
 use crate::interface::{Block, Config, Job, Stats};
 use crate::outbox::Outbox;
 use crate::pending::Pending;
-use crate::raft::catch_up::CatchUpBudget;
-use crate::recovery::transfers::Transfers;
 use crate::schedule::cohorts::Cohorts;
 use crate::storage::cache::Cache;
 use crate::storage::doubt::Doubt;
@@ -25,7 +30,7 @@ use crate::wire::PeerMessage;
 use bytes::Bytes;
 use fastrand::Rng;
 use ironfield_protocol::{GroupId, MatchId, NodeId, PackedDigest, Time};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// The size of the cache of blocks read from segments. A client fetches a block in many pages, and
@@ -35,21 +40,11 @@ const BLOCK_CACHE_BYTES: usize = 32 << 20;
 /// A sync that takes this long marks the disk as slow; a healthy one takes a few milliseconds.
 pub const SLOW_SYNC: Duration = Duration::from_millis(300);
 
-/// How long a host stays degraded after the last sign of trouble. A slow disk looks healthy just
-/// after each sync, so the mark has to outlast that.
-const DEGRADED_FOR: Duration = Duration::from_secs(1);
-
-/// How long a degraded host waits before it hands its groups over. Hosts that share a disk all
-/// stall together, and this gives it time to hear that the others are no better.
-const HAND_OVER_AFTER: Duration = Duration::from_millis(250);
-
 /// The state that all of a host's replicas share. It is passed to nearly every function as `cx`.
 pub struct Context {
     pub now: Time,
-    /// The wall clock, which dates matches.
-    pub unix_s: u64,
-    /// What it read at the start of the monotonic clock.
-    pub unix_at_zero: Duration,
+    pub wall_clock: WallClock,
+    pub own_stalls: OwnStalls,
     pub config: Config,
     pub rng: Rng,
     pub out: Outbox,
@@ -61,37 +56,26 @@ pub struct Context {
     pub segments: Segments,
     pub feeds: Feeds,
     pub pending: Pending,
-    pub blocks: Cache<(MatchId, SegmentNumber), Block>,
-    pub snapshots: Cache<(MatchId, PackedDigest), Bytes>,
+    pub caches: Caches,
     pub cohorts: Cohorts,
     pub stats: Stats,
     pub timelines: Timelines,
-    /// The bytes of snapshots that are being uploaded to this host, summed over its leaders.
-    pub uploading: u32,
-    /// Whether other hosts cannot reach this one's API. It then avoids leading.
-    pub is_api_unreachable: bool,
-    pub transfers: Transfers,
-    pub catch_up: BTreeMap<NodeId, CatchUpBudget>,
-    /// The earliest time at which this host may begin another handover.
-    pub next_handover: Time,
-    /// Until this time, the silence of other hosts proves nothing, because this process has just
-    /// stalled and may not have read their messages yet.
-    pub unsure_until: Time,
-    pub draining: bool,
-    pub segments_failing_since: Option<Time>,
-    pub out_of_room: bool,
-    /// The times since when and until when this host's disk or network counts as degraded.
-    degraded: Option<(Time, Time)>,
-    /// The same, for when it counts as out of every edge's reach.
-    unreached: Option<(Time, Time)>,
+    pub budgets: Budgets,
+    pub condition: Condition,
+}
+
+/// What a host keeps in memory for clients that catch up. Any of it may be dropped at any time.
+pub struct Caches {
+    pub blocks: Cache<(MatchId, SegmentNumber), Block>,
+    pub snapshots: Cache<(MatchId, PackedDigest), Bytes>,
 }
 
 impl Context {
     pub fn new(config: Config, segments: BTreeSet<SegmentId>, now: Time) -> Context {
         Context {
             now,
-            unix_s: 0,
-            unix_at_zero: Duration::ZERO,
+            wall_clock: WallClock::default(),
+            own_stalls: OwnStalls::new(now),
             timelines: Timelines::default(),
             rng: Rng::with_seed(config.seed),
             out: Outbox::default(),
@@ -103,21 +87,14 @@ impl Context {
             segments: Segments::new(segments),
             feeds: Feeds::default(),
             pending: Pending::default(),
-            blocks: Cache::new(BLOCK_CACHE_BYTES),
-            snapshots: Cache::new(config.snapshot_cache_bytes),
+            caches: Caches {
+                blocks: Cache::new(BLOCK_CACHE_BYTES),
+                snapshots: Cache::new(config.snapshot_cache_bytes),
+            },
             cohorts: Cohorts::new(config.cohort_seats_max),
             stats: Stats::default(),
-            uploading: 0,
-            is_api_unreachable: false,
-            transfers: Transfers::default(),
-            catch_up: BTreeMap::new(),
-            next_handover: now,
-            unsure_until: now,
-            draining: false,
-            segments_failing_since: None,
-            out_of_room: false,
-            degraded: None,
-            unreached: None,
+            budgets: Budgets::default(),
+            condition: Condition::default(),
             config,
         }
     }
@@ -126,8 +103,21 @@ impl Context {
         self.config.id
     }
 
-    pub fn unix_ms_at(&self, time: Time) -> u64 {
-        (self.unix_at_zero + (time - Time::ZERO)).as_millis() as u64
+    /// Whether the silence of other hosts proves nothing, because this process has just stalled.
+    pub fn has_just_stalled(&self) -> bool {
+        self.now < self.own_stalls.unsure_until()
+    }
+
+    /// Checks that what each frame says of this host agrees with what the host saves. Its peers judge
+    /// its disk by those frames. A release build checks nothing.
+    pub fn assert_invariants(&self) {
+        let (sender, (saved_in, saved_age)) = (&self.out.sender, self.wal.saved_age);
+        debug_assert_eq!(sender.founding, self.cell.register.founding);
+        debug_assert_eq!(sender.incarnation, self.wal.notes.incarnation());
+        debug_assert!(
+            sender.age == 0 || sender.incarnation == saved_in && sender.age <= saved_age,
+            "frames claim more than the disk has"
+        );
     }
 
     /// Takes up what the last run saved of who this host is. Its incarnation goes on only if the disk
@@ -168,31 +158,31 @@ impl Context {
 
     /// Lets a replica fetch a log from its peers until `until`. Returns false if it must wait.
     pub fn start_transfer(&mut self, group: GroupId, until: Time) -> bool {
-        !self.wal.is_backed_up() && self.transfers.acquire(group, self.now, until)
+        !self.wal.is_backed_up() && self.budgets.transfers.acquire(group, self.now, until)
     }
 
     /// Marks this host as degraded if its disk is failing or slow, and clears a mark that has run
     /// out.
     pub fn check_disk(&mut self) {
         let now = self.now;
-        if self.wal.failing || now >= self.unsure_until && self.wal.stalled_for(now) >= SLOW_SYNC {
-            self.mark_degraded();
+        if self.wal.failing || !self.has_just_stalled() && self.wal.stalled_for(now) >= SLOW_SYNC {
+            self.condition.degraded.note_sign(self.now);
         }
-        self.degraded = self.degraded.filter(|&(_, until)| now < until);
+        self.condition.degraded.end_if_over(now);
     }
 
     /// Marks this host as degraded if its network is slow, so that it gets no new work. If no edge
     /// reaches it, it only stops leading: the hosts that edges do reach need it as a replica.
     pub fn check_network(&mut self) {
-        if self.now >= self.unsure_until && self.cell.has_slow_network(self.now) {
+        if !self.has_just_stalled() && self.cell.has_slow_network(self.now) {
             cov_mark::hit!(host_found_its_network_slow);
-            self.mark_degraded();
+            self.condition.degraded.note_sign(self.now);
         }
-        self.unreached = self.unreached.filter(|&(_, until)| self.now < until);
+        self.condition.unreached.end_if_over(self.now);
         let edges = self.reach.edges(self.now);
         if self.reach.is_unreached(self.now, &edges) {
             cov_mark::hit!(host_found_that_no_edge_reaches_it);
-            self.unreached = self.renewed(self.unreached);
+            self.condition.unreached.note_sign(self.now);
         }
         if !edges.with_players.is_empty() || !edges.just_heard.is_empty() {
             self.cell.broadcast(&mut self.out, &PeerMessage::Edges(edges));
@@ -210,43 +200,28 @@ impl Context {
         }
     }
 
-    fn mark_degraded(&mut self) {
-        self.degraded = self.renewed(self.degraded);
-    }
-
-    fn renewed(&self, mark: Option<(Time, Time)>) -> Option<(Time, Time)> {
-        Some((mark.map_or(self.now, |(since, _)| since), self.now + DEGRADED_FOR))
-    }
-
     /// Whether the log or the segments have taken no write for so long that this host should be replaced.
     pub fn is_disk_dead(&self) -> bool {
-        let segments = self.segments_failing_since.map_or(Duration::ZERO, |since| self.now - since);
+        let segments = self.condition.segments_failing_for(self.now);
         self.wal.stalled_for(self.now).max(segments) > self.config.replace_after
-    }
-
-    pub fn is_degraded(&self) -> bool {
-        self.degraded.is_some()
-    }
-
-    pub fn is_unreached(&self) -> bool {
-        self.unreached.is_some()
     }
 
     /// Whether this host is being drained or has been given up.
     pub fn is_leaving(&self) -> bool {
-        self.draining || self.cell.health(self.now, self.me()) == Health::GivenUp
+        self.condition.draining || self.cell.health(self.now, self.me()) == Health::GivenUp
     }
 
     /// Whether another host should lead in this one's place, if any can.
     pub fn should_not_lead(&self) -> bool {
-        let mut marks = self.degraded.iter().chain(&self.unreached);
-        self.is_leaving() || marks.any(|&(since, _)| self.now - since >= HAND_OVER_AFTER)
+        self.is_leaving() || self.condition.calls_for_a_handover(self.now)
     }
 
     /// Whether this host accepts a group that `leader` hands over. Slow turns are better than none,
     /// so a degraded host accepts one from a leader that no edge reaches.
     pub fn may_take_over_from(&self, leader: NodeId) -> bool {
         !self.should_not_lead()
-            || self.cell.is_unreached(leader) && !self.is_unreached() && !self.is_leaving()
+            || self.cell.is_unreached(leader)
+                && !self.condition.unreached.is_present()
+                && !self.is_leaving()
     }
 }

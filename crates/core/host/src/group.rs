@@ -72,9 +72,9 @@ pub struct Group {
 
 impl Group {
     /// Makes a replica of a new group. Returns `None` if no group can have these members.
-    pub fn found(id: GroupId, members: Members, cx: &mut Context) -> Option<Group> {
+    pub fn bootstrap(id: GroupId, members: Members, cx: &mut Context) -> Option<Group> {
         let key_group = cx.cell.register.key_group_id() == Some(id);
-        let (at, state) = (Position::FOUNDING, cx.formats.in_use.tagged(&State::default()).into());
+        let (at, state) = (Position::BOOTSTRAP, cx.formats.in_use.tagged(&State::default()).into());
         let (lineage, segments, tablets) = Default::default();
         let checkpoint = Checkpoint { at, members, lineage, key_group, segments, state, tablets };
         let hard_state = HardState { term: at.term, vote: 0, commit: at.index };
@@ -115,9 +115,9 @@ impl Group {
         self.applied
     }
 
-    /// Whether nothing is known to have been committed since the group's founding.
-    pub fn is_being_founded(&self) -> bool {
-        self.consensus.committed() == Position::FOUNDING.index
+    /// Whether nothing is known to have been committed since the group's bootstrap.
+    pub fn is_bootstrapping(&self) -> bool {
+        self.consensus.committed() == Position::BOOTSTRAP.index
     }
 
     /// Gives access to the leader's operations, if this replica leads. They come after the actions in its inbox.

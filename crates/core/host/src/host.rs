@@ -3,11 +3,12 @@
 
 mod allocation;
 mod api;
+mod bootstrap;
+mod commands;
 mod departures;
 mod disbanding;
 mod doubts;
 mod edges;
-mod founding;
 mod jobs;
 mod joining;
 mod key_group;
@@ -15,7 +16,6 @@ mod late_reports;
 mod listing;
 mod lookup;
 mod membership;
-mod orders;
 mod overview;
 mod peers;
 mod periodic;
@@ -26,6 +26,7 @@ pub mod state;
 mod timelines;
 
 use crate::context::Context;
+use crate::context::clocks::WallClock;
 use crate::feeds::Origin;
 use crate::host::replicas::{Replica, Replicas};
 use crate::host::state::{Allocations, Founding, Host, LoggedMatches, Lookups, PeriodicTasks};
@@ -38,14 +39,6 @@ use ironfield_protocol::format::{Format, Unreadable};
 use ironfield_protocol::upstream::EDGE_HEARTBEAT_INTERVAL;
 use ironfield_protocol::{FoundingId, GroupId, Time};
 use std::time::Duration;
-
-/// A gap this long between two ticks means that this process was not running, since the periodic
-/// tasks wake it every 100 ms.
-const STALL: Duration = Duration::from_millis(200);
-
-/// After this process has stalled, how long its peers get to be heard before their silence counts
-/// against them.
-const AFTER_STALL: Duration = Duration::from_millis(150);
 
 impl Host {
     /// Starts a host from what was found on its disk. If this build cannot read all of that, the
@@ -68,7 +61,7 @@ impl Host {
         restored.tombstones.iter().for_each(|&group| _ = cx.cell.note_disbanded(group));
         restored.groups.retain(|&group, _| !cx.cell.tombstones().contains(group));
         cx.wal.renew_tombstones(now, cx.cell.tombstones().all());
-        let (mut replicas, mut founding) = (Replicas::default(), Founding::default());
+        let (mut replicas, mut bootstraps) = (Replicas::default(), Vec::new());
         for (group, found) in restored.groups {
             let (log, mut damage) = found.into_parts();
             if let Some(damage) = &mut damage {
@@ -81,7 +74,7 @@ impl Host {
             }
             // Written out again at once, so that the old files, whatever their state, can go.
             cx.wal.remains(now, group, log.as_ref(), damage.as_ref());
-            founding.recent.push((group, now));
+            bootstraps.push((group, now));
             let recovery = Recovery::new(group, log, damage, &mut cx);
             replicas.insert(group, Replica::Recovering(recovery));
         }
@@ -90,14 +83,14 @@ impl Host {
             cx,
             replicas,
             allocations,
-            founding,
+            founding: Founding::default(),
+            bootstraps,
             tombstones_last_shared: 0,
             seals_seen: 0,
             periodic,
             logged_matches: LoggedMatches::default(),
-            unsaved_orders: Vec::new(),
+            unsaved_commands: Vec::new(),
             lookups: Lookups::default(),
-            last_tick: now,
             has_owned_up: false,
             is_removed: false,
             disk_checked_by: Default::default(),
@@ -112,8 +105,7 @@ impl Host {
 
     /// Says what the wall clock reads at `now`. It dates matches and their timelines.
     pub fn set_wall_clock(&mut self, now: Time, unix: Duration) {
-        self.cx.unix_s = unix.as_secs();
-        self.cx.unix_at_zero = unix.saturating_sub(now - Time::ZERO);
+        self.cx.wall_clock = WallClock::new(now, unix);
     }
 
     /// Runs `work` unless the host has halted. The scope is for the rooms' records, which have no
@@ -138,13 +130,12 @@ impl Host {
                 self.cx.announce_age();
             }
             Input::DiskFailing(failing) => self.cx.wal.failing = failing,
-            Input::ApiUnreachable(unreachable) => self.cx.is_api_unreachable = unreachable,
-            Input::SegmentsFailing(failing) => {
-                let since = self.cx.segments_failing_since.unwrap_or(self.cx.now);
-                self.cx.segments_failing_since = failing.then_some(since);
+            Input::ApiUnreachable(unreachable) => {
+                self.cx.condition.is_api_unreachable = unreachable
             }
+            Input::SegmentsFailing(failing) => self.cx.condition.set_segments_failing(now, failing),
             Input::ScansStalled(are_stalled) => self.on_scans_stalled(are_stalled),
-            Input::OutOfRoom(is_out) => self.cx.out_of_room = is_out,
+            Input::OutOfRoom(is_out) => self.cx.condition.out_of_room = is_out,
             Input::SegmentDamaged(id) => self.on_segment_damaged(id),
             Input::Done(done) => self.on_done(done),
             Input::Call(id, call) => self.on_call(id, call),
@@ -163,14 +154,12 @@ impl Host {
     }
 
     fn do_what_is_due(&mut self, now: Time) {
-        if now - std::mem::replace(&mut self.last_tick, now) > STALL {
-            self.cx.unsure_until = now + AFTER_STALL;
-        }
+        self.cx.own_stalls.on_tick(now);
         self.cx.out.sender.vouches_for_its_edges =
             self.cx.failure_detector.has_just_heard(Origin::Node(self.cx.me()), now);
         self.cx.check_disk();
         self.cx.cell.add_recorded_hosts(now);
-        self.cx.cell.admit_hosts(now, |register| self.cx.wal.has_saved_register(register));
+        self.cx.cell.enrol_hosts(now, |register| self.cx.wal.has_saved_register(register));
         self.tend_sealed_groups();
         self.start_over_if_superseded();
         self.run_periodic_tasks();
@@ -180,12 +169,13 @@ impl Host {
         self.allocate();
         self.save_register();
         self.announce_proposal();
-        self.answer_saved_orders();
+        self.answer_saved_commands();
         self.tick_lookups();
         let term_of = |group| self.replicas.get(group).map_or(0, Replica::term);
         self.cx.segments.tick(now, &self.cx.cell, term_of, &mut self.cx.out);
         self.cx.wal.flush(now, &mut self.cx.out);
         self.cx.failure_detector.send_heartbeats(now, &mut self.cx.out);
+        self.cx.assert_invariants();
     }
 
     /// Takes the next effect that the driver must carry out.
@@ -240,6 +230,7 @@ impl Host {
             group: group.consensus.group,
             leads: group.consensus.is_leader(),
             log: group.consensus.log(),
+            applied: group.applied().index,
             hold_from: group.consensus.hold_from(),
         })
     }

@@ -117,7 +117,7 @@ impl Leader {
                 let turn = hosted.expects_turns().then(|| hosted.room.turns());
                 let leadership = Leadership {
                     term: self.term,
-                    at_ms: cx.unix_ms_at(cx.now),
+                    at_ms: cx.wall_clock.unix_ms_at(cx.now),
                     host: cx.me(),
                     is_failover,
                     turn,
@@ -232,8 +232,8 @@ impl Leader {
             && let Ok(turn) = turn::Turn::parse(turn.bytes())
         {
             let wait = Wait {
-                from_ms: cx.unix_ms_at(since),
-                until_ms: cx.unix_ms_at(cx.now),
+                from_ms: cx.wall_clock.unix_ms_at(since),
+                until_ms: cx.wall_clock.unix_ms_at(cx.now),
                 turn: turn.number(),
             };
             let id = led.id;
@@ -289,7 +289,7 @@ impl Leading<'_> {
 
     /// Closes the next turn of every room whose time has come, all in one entry.
     fn close_turns(&mut self) {
-        let (now, unix_s) = (self.cx.now, self.cx.unix_s);
+        let (now, unix_s) = (self.cx.now, self.cx.wall_clock.unix_s());
         if self.leader.close_due(self.consensus, self.cx) > now {
             return;
         }

@@ -477,7 +477,7 @@ impl Recovery {
         }
         if is_late && is_alive && self.only_fell_behind && self.timeout < TRANSFER_TIMEOUT_MAX {
             // The source is the leader, so there is nobody better to ask. Try it again.
-            cx.transfers.release(self.group);
+            cx.budgets.transfers.release(self.group);
             *until = None;
         } else if is_late || !is_alive {
             self.give_up_transfer(cx);
@@ -490,7 +490,7 @@ impl Recovery {
     }
 
     fn give_up_transfer(&mut self, cx: &mut Context) {
-        cx.transfers.release(self.group);
+        cx.budgets.transfers.release(self.group);
         if self.only_fell_behind {
             // This replica's own log is still safe to vote with, and the group may need that vote.
             (self.step, self.requested) = (Step::Fetching, None);
@@ -514,14 +514,14 @@ impl Recovery {
     }
 
     fn ask_again(&mut self, at: Time, cx: &mut Context) {
-        cx.transfers.release(self.group);
+        cx.budgets.transfers.release(self.group);
         self.repair.forget_answers();
         self.nonce = cx.rng.u64(..);
         self.step = Step::asking(at);
     }
 
     fn adopt(&mut self, mut log: Log, cx: &mut Context) {
-        cx.transfers.release(self.group);
+        cx.budgets.transfers.release(self.group);
         (self.repair, self.requested) = (Repair::default(), None);
         // This replica may have voted in the highest term and forgotten it. So it records a vote
         // for itself in that term, which nobody counts and which stops it from voting again.

@@ -160,7 +160,7 @@ pub enum GroupMessage {
     },
     /// This entry is committed. The receiver may have it, and no leader to tell it so.
     Committed(Position),
-    /// The founder of a new group asks the receiver to join it, with these members.
+    /// The creator of a new group asks the receiver to join it, with these members.
     Invite(Members),
     /// Only builds of format 1 send this.
     Disputed,

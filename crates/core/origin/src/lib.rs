@@ -12,19 +12,23 @@
 
 mod allowance;
 mod broadcast;
+mod context;
 mod files;
+mod interface;
 mod request;
 mod tail;
 mod view;
 
+pub use interface::{Effect, Replay, RequestId, ViewId};
 pub use request::{Answer, Refusal, Request, ticket};
 
 use allowance::Allowance;
 use broadcast::Broadcast;
+use context::{BYTES_PER_S, Context};
 use files::Files;
-use ironfield_protocol::broadcast::{Chunk, Stage};
+use ironfield_protocol::broadcast::Chunk;
 use ironfield_protocol::ticket::TicketKeys;
-use ironfield_protocol::{MatchId, MatchSpec, Time, TurnNumber};
+use ironfield_protocol::{MatchId, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -32,54 +36,6 @@ use std::time::Duration;
 pub const TICK: Duration = Duration::from_millis(50);
 
 const BROADCASTS_MAX: usize = 256;
-
-/// The most that one origin sends, so that no flood of requests crowds turns off its machine's link.
-const BYTES_PER_S: u32 = 32 << 20;
-
-/// The driver's number for one HTTP request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct RequestId(pub u64);
-
-/// Names one connection to the edge.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ViewId {
-    match_id: MatchId,
-    serial: u64,
-}
-
-/// Something that the driver must do.
-#[derive(Debug)]
-pub enum Effect {
-    Answer(RequestId, Answer),
-    /// Connect to this node's edge and send these bytes. Report with [`Origin::received`] and [`Origin::closed`].
-    Dial(ViewId, Vec<u8>),
-    Close(ViewId),
-    /// Find out whether the match is over, and report with [`Origin::replay_found`].
-    FindReplay(MatchId),
-    /// Read from that match's replay, and report with [`Origin::replay_read`].
-    ReadReplay(MatchId, Chunk),
-    /// Nobody is watching this match any more.
-    ForgetReplay(MatchId),
-}
-
-/// What the status of a match that is over says of its replay.
-#[derive(Clone, Debug)]
-pub struct Replay {
-    pub spec: MatchSpec,
-    pub turns: TurnNumber,
-    pub stage: Stage,
-}
-
-/// What all of an origin's broadcasts share.
-struct Context {
-    now: Time,
-    unix_s: u64,
-    keys: TicketKeys,
-    serial: u64,
-    files: Files,
-    allowance: Allowance,
-    effects: VecDeque<Effect>,
-}
 
 /// One node's origin.
 pub struct Origin {

@@ -1,6 +1,7 @@
 //! One of an origin's connections to its edge, as a spectator.
 
-use crate::{Context, Effect, ViewId};
+use crate::context::Context;
+use crate::{Effect, ViewId};
 use ironfield_protocol::broadcast::EVERY_SNAPSHOT;
 use ironfield_protocol::client::{ClientMessage, Start, VERSION_2};
 use ironfield_protocol::ticket::{Grant, Ticket};

@@ -13,9 +13,11 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod announcements;
+mod backing;
 mod endings;
 mod hold;
 mod officials;
+mod order_error;
 mod postmortems;
 mod progress;
 mod record;
@@ -33,10 +35,13 @@ mod vote_hashes;
 mod withdrawals;
 
 pub use announcements::Announcement;
+pub use backing::heritable;
 pub use endings::{END_RULES, EndRule, EndWait};
-pub use officials::{Order, OrderError, Vacancy};
+pub use officials::{Order, Vacancy};
+pub use order_error::OrderError;
 pub use postmortems::{EvidenceId, EvidenceKind};
 pub use room::{PreloadError, Room};
-pub use saves::heritable;
-pub use sequencer::{Evidence, ReportScan, RoomEffect, ScanResult, Sequencer, UploadPolicy};
+pub use sequencer::effects::RoomEffect;
+pub use sequencer::uploads::UploadPolicy;
+pub use sequencer::{Evidence, ReportScan, ScanResult, Sequencer};
 pub use snapshot::{CheckedSnapshot, check_snapshot};

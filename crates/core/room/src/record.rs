@@ -9,7 +9,6 @@
 use crate::Announcement;
 use crate::officials::ImposedPause;
 use crate::postmortems::EvidenceId;
-use crate::state::Attendance;
 use ironfield_protocol::api::Postmortem;
 use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::format::{Format, Needs};
@@ -151,4 +150,24 @@ fn layouts_are_as_recorded() {
     ironfield_layout_test::check("room", |layouts| {
         layouts.add::<Note>("note").add::<ironfield_protocol::turn::Item>("item of a turn");
     });
+}
+
+/// Which seats are connected, and what each has asked for. This is saved, so that players need not
+/// repeat their requests to a new leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Attendance {
+    /// The seats that have ever connected.
+    pub seen: SeatSet,
+    /// The seats that have a connection, or lost it so recently that a failover could be the cause.
+    pub connected: SeatSet,
+    /// The seats whose game has loaded and caught up.
+    pub ready: SeatSet,
+    /// The seats that ask for a pause.
+    pub want_pause: SeatSet,
+    /// The seats that say that the game is over, and have no earlier input still waiting for a turn.
+    pub finished: SeatSet,
+    /// The seats that have asked to leave, and have no input still waiting for a turn.
+    pub leaving: SeatSet,
+    /// The seats whose outcome was saved ahead of earlier inputs, which are not yet in a turn.
+    pub owing_inputs: SeatSet,
 }

@@ -1,7 +1,8 @@
 //! The replicated half of a match. It holds no turns, so its size does not depend on the match's
 //! age.
 
-use crate::officials::{ImposedPause, Order, OrderError};
+use crate::officials::{ImposedPause, Order};
+use crate::order_error::OrderError;
 use crate::record::Note;
 use crate::report_log::ReportLog;
 use crate::state::MatchState;

@@ -8,7 +8,9 @@
 mod announcing;
 mod archive_reads;
 mod archive_writes;
+mod archived_snapshots;
 mod divergence;
+pub(crate) mod effects;
 mod evidence;
 mod flag_budget;
 mod goodbyes;
@@ -17,81 +19,41 @@ mod lifecycle;
 mod logins;
 mod orders;
 mod owed_flags;
+mod postmortems;
 mod record_builder;
 mod report_scan;
 mod scan_schedule;
 mod snapshot_requests;
 mod suspension;
 mod turn_reports;
-mod uploads;
+pub(crate) mod uploads;
 
-pub use evidence::Evidence;
+pub use effects::Evidence;
 pub use report_scan::{ReportScan, ScanResult};
 
 use crate::record::{LeagueNote, Note};
-use crate::{EvidenceId, Room, snapshot_vote};
+use crate::{Room, snapshot_vote};
 use divergence::DivergenceDetector;
+use effects::RoomEffect;
 use evidence::Collection;
 use inputs::Inputs;
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::api::Phase;
-use ironfield_protocol::client::{Action, SnapshotClaim, SnapshotHeader};
+use ironfield_protocol::client::{Action, SnapshotClaim};
 use ironfield_protocol::limits::{OUTCOME_BYTES_MAX, voting_turns};
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::upstream::{Epoch, StoredSnapshot, Withdrawal};
 use ironfield_protocol::{
-    InputSeq, Link, MatchSpec, Outcome, PackedDigest, PerSeat, Seat, SeatSet, Time, TurnNumber,
+    InputSeq, MatchSpec, Outcome, PackedDigest, PerSeat, Seat, SeatSet, Time, TurnNumber,
 };
 use lifecycle::Lifecycle;
 use record_builder::RecordBuilder;
-use serde::{Deserialize, Serialize};
 use snapshot_requests::Asker;
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use suspension::Suspension;
-use uploads::Uploads;
+use uploads::{UploadPolicy, Uploads};
 
 /// A turn holds flags for withdrawn snapshots that show this many seats in all, or else one flag.
 const WITHDRAWAL_FLAG_SEATS_MAX: usize = 64;
-
-/// When to ask a player for the bytes of a snapshot that has won its vote.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum UploadPolicy {
-    /// When a client wants to join from that snapshot.
-    #[default]
-    OnDemand,
-    /// As soon as the snapshot has won.
-    Periodic,
-}
-
-/// Work that the sequencer asks its host to do.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum RoomEffect {
-    /// Ask this seat to upload a snapshot.
-    AskUpload { seat: Seat, turn: TurnNumber },
-    /// Run [`check_snapshot`](crate::check_snapshot), keep the bytes if they pass, and answer with
-    /// [`Sequencer::snapshot_checked`].
-    Check { seat: Seat, header: SnapshotHeader, packed: Vec<u8> },
-    /// The answer to [`Sequencer::find_snapshot`].
-    Found { requester: u64, before: TurnNumber, snapshot: Option<StoredSnapshot> },
-    /// That answer is still to come.
-    StillFinding { requester: u64, before: TurnNumber },
-    /// Put this snapshot in the archive, and answer with [`Sequencer::snapshot_written`].
-    WriteToArchive(StoredSnapshot),
-    /// Read this snapshot from the archive, check and keep it as for a `Check`, and answer with
-    /// [`Sequencer::snapshot_read`].
-    ReadFromArchive { claim: SnapshotClaim, link: Link },
-    /// Ask this seat for the parts of its state, and answer with [`Sequencer::report_parts`].
-    AskParts { seat: Seat, turn: TurnNumber },
-    /// Put this in the archive, and answer with [`Sequencer::evidence_archived`].
-    ArchiveEvidence(EvidenceId, Box<Evidence>),
-    /// Tell every edge that a snapshot has lost its backing, for good.
-    Withdraw(Withdrawal),
-    /// Run [`ReportScan::run`] on another thread, and answer with [`Sequencer::scan_finished`]. A
-    /// scan that is not answered is asked for again.
-    ScanReports(Arc<ReportScan>),
-}
 
 /// Turns the actions of a match's players into records. It lasts for one leader's term.
 #[derive(Debug)]
@@ -215,14 +177,14 @@ impl Sequencer {
         let state = &self.record.state;
         if !state.playing.contains(seat)
             || state.phase == Phase::Ended
-            || !self.detector.admits_copy(seat)
+            || !self.detector.accepts_copy(seat)
         {
             return;
         }
         match action {
             Action::Input { seq, payload }
                 if self.inputs.is_next(seat, seq, payload)
-                    && self.lifecycle.admits_input(seat, state) =>
+                    && self.lifecycle.accepts_input(seat, state) =>
             {
                 cov_mark::hit!(hedged_input_taken);
                 self.inputs.offer(seat, seq, payload, state);
@@ -275,7 +237,7 @@ impl Sequencer {
         }
         match action {
             Action::Input { seq, payload } => {
-                if self.lifecycle.admits_input(seat, state) {
+                if self.lifecycle.accepts_input(seat, state) {
                     self.inputs.offer(seat, seq, payload, state);
                 }
             }
@@ -593,4 +555,14 @@ impl Sequencer {
         self.uploads_idle = self.uploads.is_idle() && self.collections.is_empty();
         effect
     }
+}
+
+/// How far this leader has got with a suspension. The next one begins again.
+#[derive(Debug)]
+pub(crate) struct Suspension {
+    last_turn: TurnNumber,
+    since: Time,
+    /// The next snapshot to archive is of a turn below this one. It is 0 once there is no more to do.
+    before: TurnNumber,
+    archived: u8,
 }

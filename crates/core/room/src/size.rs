@@ -5,7 +5,6 @@
 
 use crate::state::MatchState;
 use ironfield_protocol::Seat;
-use ironfield_protocol::turn::Input;
 
 /// What must be done about a match's size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,11 +26,4 @@ impl MatchState {
             must_end: bytes > bytes_max + lead.min(allowance),
         }
     }
-}
-
-/// How many bytes an input takes in a turn: a tag, the seat, two varints and the payload.
-pub(crate) fn encoded_len(input: &Input) -> u32 {
-    let varint_len = |value: u32| value.max(1).ilog2() / 7 + 1;
-    let len = input.payload.len() as u32;
-    2 + varint_len(input.seq) + varint_len(len) + len
 }

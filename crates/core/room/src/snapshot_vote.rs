@@ -9,7 +9,6 @@
 //! lost, to a backer that changes its word or is revoked, or to a seat that was not in play. The
 //! snapshot is then *withdrawn* for good, and whoever has loaded it is told.
 
-use crate::saves::Winner;
 use crate::vote_hashes::{VoteHashes, count, everyone, holders};
 use crate::withdrawals::{Backing, Standing, Win, Withdrawals};
 use ironfield_protocol::client::SnapshotClaim;
@@ -327,4 +326,12 @@ impl SnapshotVotes {
             }
         });
     }
+}
+
+/// A snapshot that may be served, or the state that most of one side of a divergence vouch for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Winner {
+    pub claim: SnapshotClaim,
+    pub link: Link,
+    pub backers: SeatSet,
 }

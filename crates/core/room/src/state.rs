@@ -2,14 +2,16 @@
 //!
 //! The state follows from the saved records alone, so it is the same on every replica.
 
+mod result;
+mod tenures;
+
 use crate::announcements::Announcements;
 use crate::officials::Officials;
 use crate::postmortems::Postmortems;
-use crate::record::{LeagueNote, Note, ReportEntry};
+use crate::record::{Attendance, LeagueNote, Note, ReportEntry};
 use crate::results::{GivenOutcome, Results};
 use crate::saves::Saves;
 use crate::seating::Seating;
-use crate::size;
 use crate::snapshot_vote::SnapshotVotes;
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::api::{Phase, Presence};
@@ -22,26 +24,6 @@ use ironfield_protocol::{
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-
-/// Which seats are connected, and what each has asked for. This is saved, so that players need not
-/// repeat their requests to a new leader.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Attendance {
-    /// The seats that have ever connected.
-    pub seen: SeatSet,
-    /// The seats that have a connection, or lost it so recently that a failover could be the cause.
-    pub connected: SeatSet,
-    /// The seats whose game has loaded and caught up.
-    pub ready: SeatSet,
-    /// The seats that ask for a pause.
-    pub want_pause: SeatSet,
-    /// The seats that say that the game is over, and have no earlier input still waiting for a turn.
-    pub finished: SeatSet,
-    /// The seats that have asked to leave, and have no input still waiting for a turn.
-    pub leaving: SeatSet,
-    /// The seats whose outcome was saved ahead of earlier inputs, which are not yet in a turn.
-    pub owing_inputs: SeatSet,
-}
 
 /// Everything that the rules need to know about a match's past.
 ///
@@ -268,7 +250,7 @@ impl MatchState {
     pub fn input(&mut self, input: &Input) {
         self.last_seq[input.seat] = Some(input.seq);
         let bytes = &mut self.input_bytes[input.seat];
-        *bytes = bytes.saturating_add(size::encoded_len(input));
+        *bytes = bytes.saturating_add(encoded_len(input));
     }
 
     /// Applies an event of the turn that is being added.
@@ -366,4 +348,11 @@ impl MatchState {
         .find(|(seats, _)| seats.contains(seat))
         .map_or(Presence::Expected, |(_, presence)| presence)
     }
+}
+
+/// How many bytes an input takes in a turn: a tag, the seat, two varints and the payload.
+pub(crate) fn encoded_len(input: &Input) -> u32 {
+    let varint_len = |value: u32| value.max(1).ilog2() / 7 + 1;
+    let len = input.payload.len() as u32;
+    2 + varint_len(input.seq) + varint_len(len) + len
 }

@@ -23,7 +23,7 @@ pub struct Filter {
 }
 
 impl Filter {
-    pub fn admits(&self, key: Key, is_over: bool) -> bool {
+    pub fn accepts(&self, key: Key, is_over: bool) -> bool {
         self.spans(key, key)
             && self.is_over.is_none_or(|it| it == is_over)
             && self.cell.is_none_or(|it| it == key.id.cell())

@@ -28,7 +28,7 @@ pub fn scan(file: &[u8], filter: &Filter, limit: usize) -> Findings {
     let mut found = Findings::default();
     let file = if filter.may_fit_in(file) { file } else { &[] };
     for Entry { key, version, label, players } in entries(file) {
-        if filter.admits(key, true)
+        if filter.accepts(key, true)
             && filter.fits(key, label, players.iter().copied(), Cow::Borrowed)
         {
             found.add(key, version, limit);

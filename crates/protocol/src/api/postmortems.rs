@@ -3,11 +3,12 @@
 use crate::parts::Part;
 use crate::turn::Divergence;
 use crate::{Digest, SeatSet, StateHash, TurnNumber};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
 /// A divergence of which the room collects evidence: each side's parts, and each side's state.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Postmortem {
     /// The turn after which the hashes differed. The parts are of this turn.
     pub turn: TurnNumber,
@@ -18,7 +19,7 @@ pub struct Postmortem {
 }
 
 /// The seats that gave one hash in a divergence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Side {
     /// That hash.
     pub hash: StateHash,
@@ -44,7 +45,7 @@ impl Side {
 }
 
 /// A side's parts.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SideParts {
     /// The seats that gave exactly these. No other list had more.
     pub seats: SeatSet,
@@ -53,7 +54,7 @@ pub struct SideParts {
 }
 
 /// A side's state, which can be downloaded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SideState {
     /// The seats of the side that had vouched for it when it was archived.
     pub seats: SeatSet,
@@ -66,7 +67,7 @@ pub struct SideState {
 }
 
 /// One side of a [`DivergenceReport`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SideReport {
     /// The side's hash.
     pub hash: StateHash,
@@ -79,9 +80,9 @@ pub struct SideReport {
 }
 
 /// The answer to `GET /v1/matches/{id}/divergences/{turn}`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct DivergenceReport {
-    /// The turn after which the hashes differed.
+    /// The turn after which the hashes differed. The parts are of this turn.
     pub turn: TurnNumber,
     /// The turn that the states are of, if the room asked for any.
     pub state_turn: Option<TurnNumber>,

@@ -15,12 +15,16 @@ pub use additions::{Needs, OptionalSince, Since};
 pub use stamped::Stamped;
 
 use crate::frame;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 use std::fmt;
 
 /// The number of a format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
+#[schemars(inline, extend("minimum" = 1))]
 pub struct Format(pub u8);
 
 /// The number of [`Format::REHEARSAL`], for use as a const parameter.

@@ -1,5 +1,6 @@
 //! Notices, measurements and errors as plain C values.
 
+use ironfield_client::protocol::{CloseReason, Refusal};
 use ironfield_client::{Failure, Notice, SendError, Session};
 
 /// The kinds of news that a client has for the game's user interface.
@@ -50,6 +51,83 @@ pub struct IronfieldNotice {
     pub kind: IronfieldNoticeKind,
     /// A number whose meaning depends on the kind.
     pub number: u32,
+    /// The reason for `FAILED`, `CUT_OFF` or `INPUT_REFUSED`.
+    pub reason: IronfieldReason,
+    /// For `CONNECTED`, whether the client has been connected before.
+    pub again: bool,
+}
+
+/// Why a client has failed, or an input was refused.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IronfieldReason {
+    /// This kind of notice has no reason.
+    None,
+    /// The match is over.
+    Ended,
+    /// The edge cannot reach the match.
+    Unreachable,
+    /// The edge has no capacity for the client.
+    Overloaded,
+    /// The client was silent, or did not read, for too long.
+    TimedOut,
+    /// A newer connection has the seat.
+    Displaced,
+    /// The client broke the protocol.
+    Malformed,
+    /// The edge does not speak the client's version.
+    BadVersion,
+    /// The pass is not valid, or has been revoked.
+    BadTicket,
+    /// The pass has expired. Get a new one from the backend, and renew the client with it.
+    ExpiredTicket,
+    /// The match never existed, or has gone to the archive.
+    NoSuchMatch,
+    /// No edge has a turn `number` that follows from those which this client was given.
+    BrokenChain,
+    /// The next turn that the client needs is on no disk of the servers.
+    TurnsLost,
+    /// The match was cut off.
+    CutOff,
+    /// The pass has no address to connect to.
+    NoEdges,
+    /// The SDK has a bug.
+    Bug,
+    /// The input is over 1,024 bytes.
+    TooLarge,
+    /// The seat has too many inputs that are not yet in a turn.
+    WindowFull,
+    /// An input with a higher number came first.
+    OutOfOrder,
+}
+
+impl From<Notice> for IronfieldReason {
+    fn from(notice: Notice) -> IronfieldReason {
+        match notice {
+            Notice::InputRefused { why, .. } => match why {
+                Refusal::TooLarge => Self::TooLarge,
+                Refusal::WindowFull => Self::WindowFull,
+                Refusal::OutOfOrder => Self::OutOfOrder,
+            },
+            Notice::Failed(failure) => match failure {
+                Failure::Closed(CloseReason::Ended) => Self::Ended,
+                Failure::Closed(CloseReason::Unreachable) => Self::Unreachable,
+                Failure::Closed(CloseReason::Overloaded) => Self::Overloaded,
+                Failure::Closed(CloseReason::TimedOut) => Self::TimedOut,
+                Failure::Closed(CloseReason::Displaced) => Self::Displaced,
+                Failure::Closed(CloseReason::Malformed) => Self::Malformed,
+                Failure::Closed(CloseReason::BadVersion) => Self::BadVersion,
+                Failure::Closed(CloseReason::BadTicket) => Self::BadTicket,
+                Failure::Closed(CloseReason::ExpiredTicket) => Self::ExpiredTicket,
+                Failure::Closed(CloseReason::NoSuchMatch) => Self::NoSuchMatch,
+                Failure::BrokenChain { .. } => Self::BrokenChain,
+                Failure::TurnsLost => Self::TurnsLost,
+                Failure::CutOff { .. } => Self::CutOff,
+                Failure::NoEdges => Self::NoEdges,
+            },
+            _ => Self::None,
+        }
+    }
 }
 
 impl From<Notice> for IronfieldNotice {
@@ -67,12 +145,14 @@ impl From<Notice> for IronfieldNotice {
             Notice::OutOfSync { turn } => (Kind::OutOfSync, turn),
             Notice::Ended => (Kind::Ended, 0),
             Notice::Failed(Failure::CutOff { turns }) => (Kind::CutOff, turns),
+            Notice::Failed(Failure::BrokenChain { turn }) => (Kind::Failed, turn),
             Notice::Failed(_) => (Kind::Failed, 0),
             Notice::Resyncing => (Kind::Resyncing, 0),
             Notice::Suspended => (Kind::Suspended, 0),
             Notice::LeaveRefused => (Kind::LeaveRefused, 0),
         };
-        IronfieldNotice { kind, number }
+        let again = matches!(notice, Notice::Connected { again: true, .. });
+        IronfieldNotice { kind, number, reason: notice.into(), again }
     }
 }
 
@@ -115,6 +195,10 @@ pub struct IronfieldStatus {
     pub head: u32,
     /// How many turns the game has played.
     pub played: u32,
+    /// How many turns have arrived that the game has not played yet.
+    pub turns_waiting: u32,
+    /// The node id of the client's edge, or 0 if it has none.
+    pub edge: u32,
     /// The round-trip time to the edge.
     pub round_trip_ms: u32,
     /// The mean difference between the turn period and the actual gap between two turns.
@@ -138,6 +222,8 @@ impl From<&Session> for IronfieldStatus {
             seat: session.seat().map_or(-1, |seat| seat.0.into()),
             head: session.head(),
             played: session.played_turns(),
+            turns_waiting: stats.turns_waiting as u32,
+            edge: session.edge().map_or(0, |node| node.0),
             round_trip_ms: stats.round_trip.as_millis() as u32,
             jitter_ms: stats.jitter.as_millis() as u32,
             reconnects: stats.reconnects,

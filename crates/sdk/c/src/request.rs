@@ -2,8 +2,8 @@
 
 use crate::IronfieldSeats;
 use ironfield_client::Request;
-use ironfield_client::protocol::turn::{Event, Item};
-use ironfield_client::protocol::{Seat, SeatSet};
+use ironfield_client::protocol::turn::{Event, Item, Turn};
+use ironfield_client::protocol::{MatchSpec, Seat, SeatSet, StateHash};
 
 /// The kinds of thing that a game must do to stay in sync.
 #[repr(C)]
@@ -22,8 +22,8 @@ pub enum IronfieldRequestKind {
     Save,
 }
 
-/// Something that the game must do. Its pointers are valid until the next call to
-/// `ironfield_next_request` or `ironfield_close`.
+/// Something that the game must do. Its pointers are valid until the next request from the same
+/// client or replay, or until that is closed, or the replay is changed.
 #[repr(C)]
 pub struct IronfieldRequest {
     /// What the game must do.
@@ -36,6 +36,8 @@ pub struct IronfieldRequest {
     pub seats: u8,
     /// How many turns the match has in a second.
     pub turn_hz: u8,
+    /// Whether the turn holds the `ENDING` of a match that was suspended, and so is meant to go on as a fork.
+    pub suspends: bool,
     /// The setup for `BEGIN`, the state for `RESTORE`, or the encoded turn for `PLAY`. The bytes
     /// are not followed by a zero.
     pub bytes: *const u8,
@@ -71,12 +73,12 @@ pub enum IronfieldItemKind {
     Resumed,
     /// A `SAVE` request follows, if this client's state is wanted.
     SnapshotDue,
-    /// Hashes after turn `number` differ. `seats` are outside the majority, if there is one.
+    /// Hashes after turn `number` differ, as `hashes` shows. `seats` are outside the majority, if there is one.
     Diverged,
     /// No later turn has inputs. `number` is 0 if the matchmaker ended the match, 1 if its players
     /// did, and 2 if it was abandoned.
     Ending,
-    /// This is the match's last turn.
+    /// This is the match's last turn. `hashes` has each seat's final hash.
     Ended,
     /// The backend has given `seat` to a new player, whom `payload` describes.
     Assigned,
@@ -99,42 +101,88 @@ pub struct IronfieldItem {
     pub payload: *const u8,
     /// The length of `payload`.
     pub len: usize,
+    /// What the seats reported, for `DIVERGED` and `ENDED`. A seat that reported two may appear twice.
+    pub hashes: *const IronfieldSeatHash,
+    /// The length of `hashes`.
+    pub hash_count: usize,
 }
 
-/// Converts a request to its C form. The result points into all three arguments.
-pub(crate) fn flatten(
-    request: &Request,
-    items: &mut Vec<IronfieldItem>,
-    announced: &mut Vec<Vec<u8>>,
-) -> IronfieldRequest {
-    use IronfieldRequestKind as Kind;
-    items.clear();
-    announced.clear();
-    let (kind, turn, bytes) = match request {
-        Request::Begin { spec } => (Kind::Begin, 0, spec.setup.as_bytes()),
-        Request::Restore { turn, state } => (Kind::Restore, *turn, &state[..]),
-        Request::Play(saved) => {
-            let turn = saved.turn();
-            items.extend(turn.items().map(|item| flatten_item(item, announced)));
-            (Kind::Play, turn.number(), saved.bytes())
+/// A hash that a seat reported.
+#[repr(C)]
+pub struct IronfieldSeatHash {
+    /// That seat.
+    pub seat: u8,
+    /// Its hash.
+    pub hash: u64,
+}
+
+impl IronfieldRequest {
+    /// A request with no items.
+    pub(crate) fn new(
+        spec: &MatchSpec,
+        kind: IronfieldRequestKind,
+        turn: u32,
+        bytes: &[u8],
+    ) -> Self {
+        IronfieldRequest {
+            kind,
+            turn,
+            seed: spec.seed,
+            seats: spec.seats,
+            turn_hz: spec.turn_hz,
+            suspends: false,
+            bytes: bytes.as_ptr(),
+            len: bytes.len(),
+            items: std::ptr::dangling(),
+            item_count: 0,
         }
-        Request::Hash { turn } => (Kind::Hash, *turn, &[][..]),
-        Request::Save { turn } => (Kind::Save, *turn, &[][..]),
-    };
-    IronfieldRequest {
-        kind,
-        turn,
-        seed: 0,
-        seats: 0,
-        turn_hz: 0,
-        bytes: bytes.as_ptr(),
-        len: bytes.len(),
-        items: items.as_ptr(),
-        item_count: items.len(),
     }
 }
 
-fn flatten_item(item: Item, announced: &mut Vec<Vec<u8>>) -> IronfieldItem {
+/// The items of the last turn that C was given, and what they point to outside the turn's bytes.
+#[derive(Default)]
+pub(crate) struct FlatItems {
+    items: Vec<IronfieldItem>,
+    announced: Vec<Vec<u8>>,
+    reported: Vec<Vec<IronfieldSeatHash>>,
+}
+
+impl FlatItems {
+    /// Converts a request to its C form. The result points into `self` and `request`.
+    pub fn flatten(&mut self, spec: &MatchSpec, request: &Request) -> IronfieldRequest {
+        use IronfieldRequestKind as Kind;
+        let (kind, turn, bytes) = match request {
+            Request::Begin { spec } => (Kind::Begin, 0, spec.setup.as_bytes()),
+            Request::Restore { turn, state } => (Kind::Restore, *turn, &state[..]),
+            Request::Play(saved) => return self.play(spec, &saved.turn()),
+            Request::Hash { turn } => (Kind::Hash, *turn, &[][..]),
+            Request::Save { turn } => (Kind::Save, *turn, &[][..]),
+        };
+        IronfieldRequest::new(spec, kind, turn, bytes)
+    }
+
+    /// The request to play a turn. It points into `self` and the turn's bytes.
+    pub fn play(&mut self, spec: &MatchSpec, turn: &Turn) -> IronfieldRequest {
+        let FlatItems { items, announced, reported } = self;
+        items.clear();
+        announced.clear();
+        reported.clear();
+        items.extend(turn.items().map(|item| flatten_item(item, announced, reported)));
+        let is_ending = items.iter().any(|item| matches!(item.kind, IronfieldItemKind::Ending));
+        IronfieldRequest {
+            suspends: is_ending && turn.suspends(),
+            items: items.as_ptr(),
+            item_count: items.len(),
+            ..IronfieldRequest::new(spec, IronfieldRequestKind::Play, turn.number(), turn.bytes())
+        }
+    }
+}
+
+fn flatten_item(
+    item: Item,
+    announced: &mut Vec<Vec<u8>>,
+    reported: &mut Vec<Vec<IronfieldSeatHash>>,
+) -> IronfieldItem {
     use IronfieldItemKind as Kind;
     let plain = |kind| IronfieldItem {
         kind,
@@ -143,12 +191,21 @@ fn flatten_item(item: Item, announced: &mut Vec<Vec<u8>>) -> IronfieldItem {
         number: 0,
         payload: std::ptr::null(),
         len: 0,
+        hashes: std::ptr::null(),
+        hash_count: 0,
     };
     let of_seat = |kind, seat: Seat| IronfieldItem { seat: seat.0, ..plain(kind) };
     let of_seats = |kind, seats: SeatSet| IronfieldItem { seats: seats.into(), ..plain(kind) };
     let mut with_bytes = |item, bytes: Vec<u8>| {
         let item = IronfieldItem { payload: bytes.as_ptr(), len: bytes.len(), ..item };
         announced.push(bytes);
+        item
+    };
+    let mut with_hashes = |item, hashes: Vec<(Seat, StateHash)>| {
+        let flat = |(Seat(seat), hash)| IronfieldSeatHash { seat, hash: u64::from(hash) };
+        let hashes = Vec::from_iter(hashes.into_iter().map(flat));
+        let item = IronfieldItem { hashes: hashes.as_ptr(), hash_count: hashes.len(), ..item };
+        reported.push(hashes);
         item
     };
     match item {
@@ -168,13 +225,14 @@ fn flatten_item(item: Item, announced: &mut Vec<Vec<u8>>) -> IronfieldItem {
             Event::Paused => plain(Kind::Paused),
             Event::Resumed => plain(Kind::Resumed),
             Event::SnapshotDue => plain(Kind::SnapshotDue),
-            Event::Diverged(flag) => {
-                IronfieldItem { number: flag.turn, ..of_seats(Kind::Diverged, flag.minority) }
-            }
+            Event::Diverged(flag) => with_hashes(
+                IronfieldItem { number: flag.turn, ..of_seats(Kind::Diverged, flag.minority) },
+                flag.hashes,
+            ),
             Event::Ending { reason } => {
                 IronfieldItem { number: reason as u32, ..plain(Kind::Ending) }
             }
-            Event::Ended { .. } => plain(Kind::Ended),
+            Event::Ended { hashes } => with_hashes(plain(Kind::Ended), hashes),
             Event::Assigned { seat, data } => with_bytes(of_seat(Kind::Assigned, seat), data),
             Event::BackendInput { payload } => with_bytes(plain(Kind::BackendInput), payload),
         },

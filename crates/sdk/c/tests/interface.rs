@@ -1,21 +1,7 @@
 use ironfield_c::*;
 use std::ffi::CStr;
 use std::mem::MaybeUninit;
-use std::path::Path;
 use std::ptr::null;
-
-#[test]
-fn the_header_is_what_the_code_generates() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let config = cbindgen::Config::from_file(root.join("cbindgen.toml")).unwrap();
-    let builder = cbindgen::Builder::new().with_config(config).with_src(root.join("src/lib.rs"));
-    let (mut generated, path) = (Vec::new(), root.join("include/ironfield.h"));
-    builder.generate().unwrap().write(&mut generated);
-    if std::env::var_os("BLESS").is_some() {
-        std::fs::write(&path, &generated).unwrap();
-    }
-    assert!(std::fs::read(path).unwrap() == generated, "run again with BLESS=1");
-}
 
 /// That is when a C++ static's destructor or an `atexit` handler runs.
 #[test]

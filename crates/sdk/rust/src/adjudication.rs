@@ -3,7 +3,7 @@
 //! In a duel there is no majority, so the server can say only that the seats disagree. But the
 //! turns decide the game, and nobody can alter those. A backend that plays them learns the truth.
 
-use crate::Game;
+use crate::determinism::Game;
 use ironfield_protocol::replay::Replay;
 use ironfield_protocol::turn::{EndReason, Event};
 use ironfield_protocol::{Exit, MatchResult, Outcome, Seat, SeatSet, StateHash, TurnNumber};

@@ -1,6 +1,6 @@
 //! A viewer's requests to the caches of its pass: one at a time, and again or elsewhere if one fails.
 
-use crate::ConnId;
+use crate::output::ConnId;
 use ironfield_protocol::Time;
 use ironfield_protocol::broadcast::File;
 use std::time::Duration;

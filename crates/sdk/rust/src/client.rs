@@ -1,22 +1,21 @@
 //! [`Client`] joins a [`Session`] to real sockets and a clock, which is all that a game needs.
 
+use crate::notice::{Notice, SendError, Stats, WrongPass};
+use crate::request::Request;
+use crate::saved_states::SavedState;
+use crate::session::{Config, Session};
+use crate::signals::{Signal, SignalError};
+use crate::socket::Transport;
 use crate::socket::{Dialer, Sockets};
-use crate::{
-    Config, Notice, Request, SavedState, SendError, Session, Signal, SignalError, Stats, Transport,
-    Trust, WrongPass,
-};
 use ironfield_protocol::Pass;
 use ironfield_protocol::{InputSeq, MatchSpec, Seat, SeatSet, StateHash, Time, TurnNumber};
+use ironfield_transport_tls::trust::Trust;
 use mio::{Events, Poll, Token};
 use std::io;
 use std::time::{Duration, Instant};
 
 /// How often the network is polled while requests keep coming, as they do when catching up.
 const NETWORK_EVERY: Duration = Duration::from_millis(5);
-
-/// A client that has not joined after this long gives `Notice::Interrupted`, so that a wrong
-/// address or certificate does not go unnoticed.
-const JOIN_WARNING_AFTER: Duration = Duration::from_secs(3);
 
 /// Settings for [`Client::connect`]. Every one has a default.
 #[derive(Clone, Debug, Default)]
@@ -42,8 +41,6 @@ pub struct Client {
     events: Events,
     started: Instant,
     polled: Time,
-    /// When to warn that the client has not joined yet.
-    overdue_at: Time,
 }
 
 impl Client {
@@ -62,7 +59,6 @@ impl Client {
             events: Events::with_capacity(32),
             started: Instant::now(),
             polled: Time::ZERO,
-            overdue_at: Time::ZERO + JOIN_WARNING_AFTER,
         };
         client.poll_network(Duration::ZERO);
         Ok(client)
@@ -86,10 +82,6 @@ impl Client {
 
     /// Returns the oldest unread notice. If thousands go unread, the oldest are dropped.
     pub fn next_notice(&mut self) -> Option<Notice> {
-        if self.session.spec().is_none() && !self.is_over() && self.polled >= self.overdue_at {
-            self.overdue_at = Time::NEVER;
-            return Some(Notice::Interrupted);
-        }
         self.session.next_notice()
     }
 
@@ -133,7 +125,7 @@ impl Client {
         turn: TurnNumber,
         hash: impl Into<StateHash>,
         parts: &[(impl AsRef<str>, StateHash)],
-    ) -> Result<(), crate::PartsError> {
+    ) -> Result<(), ironfield_protocol::parts::PartsError> {
         self.session.report_parts(turn, hash.into(), parts)
     }
 
@@ -219,7 +211,7 @@ impl Client {
     }
 
     /// The ping and lag of a seat, this client's own included. A spectator is told of none.
-    pub fn seat_stats(&self, seat: Seat) -> crate::SeatStats {
+    pub fn seat_stats(&self, seat: Seat) -> crate::smoothness::SeatStats {
         self.session.seat_stats(seat)
     }
 
@@ -228,8 +220,7 @@ impl Client {
         &self.session
     }
 
-    /// Gives a test the session's hooks, and sends whatever they queue.
-    #[cfg(feature = "test-hooks")]
+    /// Calls the session with the client's time, as for [`Session::reconnect`], and sends whatever that queues.
     pub fn with_session<T>(&mut self, call: impl FnOnce(&mut Session, Time) -> T) -> T {
         self.call(call)
     }

@@ -22,18 +22,23 @@ mod notice;
 mod outbox;
 mod output;
 mod pacing;
+mod parts;
 mod playback;
 pub mod protocol;
 mod request;
+mod resync;
 mod route;
 mod saved_states;
 mod session;
-#[expect(clippy::disallowed_methods, clippy::disallowed_types, reason = "it drives the session")]
+mod signals;
+mod smoothness;
+#[expect(clippy::disallowed_types, reason = "it drives the session")]
 mod socket;
 mod stalls;
 mod standby;
 mod trace;
 mod upload;
+mod viewer;
 
 pub use adjudication::{AdjudicationError, FormerOccupant, Ruling, adjudicate};
 pub use caches::Fetch;
@@ -45,7 +50,9 @@ pub use notice::{Failure, Notice, SendError, Stats, WrongPass};
 pub use output::{ConnId, Effect};
 pub use request::{Request, SavedTurn};
 pub use saved_states::SavedState;
-pub use session::{Config, SeatStats, Session, Signal, SignalError};
+pub use session::{Config, Session};
+pub use signals::{Signal, SignalError};
+pub use smoothness::SeatStats;
 pub use socket::Transport;
 
 #[cfg(feature = "test-hooks")]

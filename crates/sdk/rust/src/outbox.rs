@@ -4,9 +4,9 @@
 //! is sent every report that has no receipt, every unsaved input in order and all intents. The room ignores
 //! duplicates.
 
+use crate::notice::{Notice, SendError};
 use crate::output::{ConnId, Output};
 use crate::trace::Trace;
-use crate::{Notice, SendError};
 use ironfield_protocol::client::{Action, Aside, ClientMessage, Refusal, SnapshotClaim};
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS, WINDOW_REPORTS};
 use ironfield_protocol::turn::Input;

@@ -115,7 +115,7 @@ impl Standby {
         for address in edges.iter().cloned() {
             match self.edges.iter().position(|known| known.address.node == address.node) {
                 Some(at) => self.edges[at].address = address,
-                None if self.edges.len() < crate::route::EDGES_MAX => {
+                None if self.edges.len() < crate::route::edges::EDGES_MAX => {
                     self.edges.push(Candidate { address, not_before: Time::ZERO });
                 }
                 None => {}

@@ -59,7 +59,7 @@ fn check<const BUG: u8>() -> Result<StateHash, Nondeterminism> {
         writer.input(Input {
             seat: Seat(number as u8 % 2),
             seq: number,
-            payload: &script.order(8),
+            payload: &script.next_move(8),
         });
         writer.finish(Link::default());
         bytes

@@ -280,15 +280,15 @@ fn chain(log: &[Vec<u8>]) -> Value {
     json!({"spec": spec(), "genesis": Link::genesis(&spec()), "turns": turns.collect::<Vec<_>>()})
 }
 
-/// `given` turns with inputs, and then empty ones, in which the orders play out.
+/// `given` turns with inputs, and then empty ones, in which the moves play out.
 fn game(seats: u8, state_bytes: u32) -> Value {
     const GIVEN: usize = 40;
     const CHECKED: [u32; 6] = [0, 1, 39, 100, 500, 1999];
     let spec = MatchSpec { seats, setup: setup(state_bytes), ..spec() };
     let mut script = Script::new(spec.seed, Seat(0));
-    let mut orders: Vec<_> = (0..GIVEN).map(|number| script.order(number % 7)).collect();
-    for (seat, order) in orders[8..].iter_mut().take(16).enumerate() {
-        *order = if seat < 8 { vec![1, 0b1111, 128, 120] } else { vec![2, 0b11_0000, 8] };
+    let mut moves: Vec<_> = (0..GIVEN).map(|number| script.next_move(number % 7)).collect();
+    for (seat, payload) in moves[8..].iter_mut().take(16).enumerate() {
+        *payload = if seat < 8 { vec![1, 0b1111, 128, 120] } else { vec![2, 0b11_0000, 8] };
     }
     let turns = (0..2000).map(|number| {
         let seat = Seat((number % usize::from(seats)) as u8);
@@ -303,7 +303,7 @@ fn game(seats: u8, state_bytes: u32) -> Value {
         event
             .map(Item::Event)
             .into_iter()
-            .chain(orders.get(number).map(|order| input(order)))
+            .chain(moves.get(number).map(|payload| input(payload)))
             .collect()
     });
     let log = write_log(&spec, turns);

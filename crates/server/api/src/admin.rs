@@ -2,25 +2,21 @@
 //! health. One that changed nothing is answered with an error that says why, so repeating a command
 //! is harmless.
 
-use crate::archive::Loss;
+use crate::archive::acceptance::Loss;
 use crate::drain::Drain;
-use crate::health::{CheckHealth, Evidence, listed};
+use crate::error::{Error, Result, nothing_changed};
+use crate::health::CheckHealth;
+use crate::hosts::ensure_stopped;
 use crate::leader::AtCore;
+use crate::node::Node;
 use crate::rpc::Rpc;
-use crate::{Error, Node, Result, removal, retirement};
-use ironfield_core_host::{Call, Overview, Refusal, Reply};
+use crate::{removal, retirement};
+use ironfield_core_host::{Call, Overview, Refusal};
 use ironfield_protocol::api::Cluster;
 use ironfield_protocol::{CellId, GroupId, NodeId};
 use ironfield_server_membership::RunId;
 use ironfield_server_membership::gossip::Introduction;
 use serde::{Deserialize, Serialize};
-use std::fmt::Display;
-use std::time::{Duration, Instant};
-
-/// Hosts take a moment to notice that one has stopped. A command that is given sooner waits up to
-/// this long for them.
-const SILENCE_NOTICED_WITHIN: Duration = Duration::from_secs(2);
-const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// An operator's command, which any host of the cell can carry out.
 #[derive(Clone, Serialize, Deserialize)]
@@ -59,14 +55,14 @@ impl Rpc for AdminCommand {
                     ensure_host(node, id)?;
                 }
                 ensure_stopped(node, id).await?;
-                // An order that fails may have reached some hosts, and then counts.
+                // A command that fails may have reached some hosts, and then counts.
                 let outcome = node.command_hosts(Call::AcceptLoss(id), as_of, Some(id)).await;
                 node.accept_lost_folder(id, outcome.is_ok()).await?;
                 outcome?;
                 tracing::warn!(host = %id, "an operator has accepted the loss of a host's disk");
             }
             AdminCommand::AcceptDamage { group, as_of } => {
-                let groups = Evidence::gather(node).await.groups();
+                let groups = node.gather_evidence().await.groups();
                 node.command_hosts(Call::AcceptDamage(group), as_of, None).await?;
                 if let Some(group) = groups.iter().find(|it| it.id == group) {
                     // A wiped host's report of the group names no replicas.
@@ -92,7 +88,7 @@ impl Rpc for AdminCommand {
     }
 }
 
-/// Reads the version that an order about this subject must name, so that a copy of the order
+/// Reads the version that a command about this subject must name, so that a copy of the command
 /// which is held up cannot undo a later one.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum ReadVersion {
@@ -112,9 +108,9 @@ impl Rpc for ReadVersion {
         if let ReadVersion::Cell(cell) = self {
             return Ok(retirement::version(node, cell).await);
         }
-        let evidence = Evidence::gather(node).await;
+        let evidence = node.gather_evidence().await;
         let version = |(_, core): (_, &Overview)| match self {
-            ReadVersion::Host(id) => core.versions.iter().find(|it| it.0 == id).map(|it| it.1),
+            ReadVersion::Host(id) => Some(evidence.version_of(id)),
             ReadVersion::Group(id) => core.groups.iter().find(|it| it.id == id).map(|it| it.term),
             ReadVersion::LostKeyGroup => core.awaits_init.then_some(core.key_generation.into()),
             ReadVersion::Untraced => Some(core.untraced),
@@ -122,10 +118,6 @@ impl Rpc for ReadVersion {
         };
         Ok(evidence.cores().filter_map(version).max().unwrap_or(0))
     }
-}
-
-pub fn nothing_changed(why: impl Display) -> Error {
-    Error::conflict(format_args!("nothing changed: {why}"))
 }
 
 fn ensure_host(node: &Node, id: NodeId) -> Result<()> {
@@ -136,28 +128,8 @@ fn ensure_host(node: &Node, id: NodeId) -> Result<()> {
     Err(nothing_changed(format_args!("node {id} is a gateway, and holds no replicas")))
 }
 
-/// A node counts as stopped when its API does not answer and no host hears it either.
-pub async fn ensure_stopped(node: &Node, id: NodeId) -> Result<()> {
-    let deadline = Instant::now() + SILENCE_NOTICED_WITHIN;
-    loop {
-        let evidence = Evidence::gather(node).await;
-        let hearers = evidence.hosts_that_hear(id);
-        let since = match evidence.report_of(id) {
-            Some(_) => String::new(),
-            None if hearers.is_empty() => return Ok(()),
-            None => format!(", since host(s) {} hear it", listed(&hearers)),
-        };
-        if Instant::now() > deadline {
-            return Err(nothing_changed(format_args!(
-                "node {id} is still running{since}; stop it first"
-            )));
-        }
-        tokio::time::sleep(LOOK_AGAIN_AFTER).await;
-    }
-}
-
-/// Only one host gets the order, since two that do not hear each other would found two cells. It is
-/// the lowest that is heard, so that orders which are given at two hosts at once meet there.
+/// Only one host gets the command, since two that do not hear each other would found two cells. It is
+/// the lowest that is heard, so that commands which are given at two hosts at once meet there.
 async fn init(node: &Node, as_of: u64) -> Result<()> {
     // A command that founds a cell does not also say that it is the first: it may only have lacked a host.
     let view = node.membership.view();
@@ -188,73 +160,6 @@ async fn add(node: &Node, url: &str) -> Result<()> {
         Introduction::NoRoom => Err(nothing_changed("the cell is full; remove its dead nodes")),
         Introduction::AlreadyKnown(id) => {
             Err(nothing_changed(format_args!("node {id} is already a member")))
-        }
-    }
-}
-
-impl Node {
-    /// The cell as this host's core sees it.
-    pub(crate) async fn overview(&self) -> Result<Overview> {
-        match AtCore(Call::Overview).handle(self).await?? {
-            Reply::Overview(overview) => Ok(overview),
-            _ => Err(crate::leader::unexpected()),
-        }
-    }
-
-    pub(crate) async fn command_hosts(
-        &self,
-        call: Call,
-        as_of: u64,
-        subject: Option<NodeId>,
-    ) -> Result<()> {
-        self.call_hosts(Call::AsOf(as_of, Box::new(call)), subject).await
-    }
-
-    /// Gives a command to the core of every host. `subject` is the host that it is about, if any.
-    ///
-    /// It succeeds if some core acted on it, none refused it, and no running host other than the
-    /// subject missed it.
-    pub(crate) async fn call_hosts(&self, call: Call, subject: Option<NodeId>) -> Result<()> {
-        let hosts = self.own_hosts();
-        let answers = self.call_each(&hosts, &AtCore(call)).await;
-        let (mut acted, mut no_effect, mut missed) = (false, None, Vec::new());
-        for (host, answer) in hosts.iter().map(|host| host.id).zip(answers) {
-            match answer {
-                Ok(Ok(_)) => acted = true,
-                Ok(Err(Refusal::NoEffect(why))) => no_effect = Some(why),
-                Err(_) | Ok(Err(Refusal::Unavailable | Refusal::NotLeader { .. })) => {
-                    missed.push(host)
-                }
-                Ok(Err(why)) => {
-                    return Err(Error::conflict(format_args!("host {host} refused: {why}")));
-                }
-            }
-        }
-        missed.retain(|&host| Some(host) != subject);
-        self.keep_those_still_heard(&mut missed).await;
-        match no_effect {
-            _ if !missed.is_empty() => Err(Error::unavailable(format_args!(
-                "host(s) {} are running but did not get the order; give it again",
-                listed(&missed)
-            ))),
-            _ if acted => Ok(()),
-            Some(why) => Err(nothing_changed(why)),
-            None => Err(Error::unavailable("nothing changed: no host answered")),
-        }
-    }
-
-    /// Drops the hosts that have stopped from `hosts`. One that has only just stopped still counts
-    /// as heard, so the others are given time to notice.
-    async fn keep_those_still_heard(&self, hosts: &mut Vec<NodeId>) {
-        let deadline = Instant::now() + SILENCE_NOTICED_WITHIN;
-        while !hosts.is_empty() {
-            let is_last_look = Instant::now() > deadline;
-            let evidence = Evidence::gather(self).await;
-            hosts.retain(|&host| !evidence.hosts_that_hear(host).is_empty());
-            if is_last_look || hosts.is_empty() {
-                return;
-            }
-            tokio::time::sleep(LOOK_AGAIN_AFTER).await;
         }
     }
 }

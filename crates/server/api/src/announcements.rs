@@ -1,9 +1,11 @@
 //! Assigns a seat, or puts the backend's own input in a turn.
 
+use crate::error::{Error, Result};
 use crate::leader::unexpected;
+use crate::node::Node;
 use crate::officials::{at_leader, ensure_reached, token_of};
+use crate::passes;
 use crate::rpc::Rpc;
-use crate::{Error, Node, Result, passes};
 use ironfield_core_host::{Announcement, Order, Reply, Vacancy};
 use ironfield_protocol::api::{
     AssignRequest, Assigned, InputRequest, InputSaved, MatchStatus, Phase,

@@ -49,7 +49,7 @@ impl Client {
 
     /// The settings that every HTTP client of ours starts from.
     pub fn builder(trust: Option<&Trust>) -> reqwest::ClientBuilder {
-        crate::install_crypto();
+        install_crypto();
         let builder = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
         match trust {
             Some(trust) => builder.tls_backend_preconfigured((*trust.tls()).clone()),
@@ -85,4 +85,11 @@ impl Client {
         }
         Err(ClientError::Refused(serde_json::from_slice(&response.bytes().await?)?))
     }
+}
+
+/// Installs the default TLS provider of the process, which the HTTP clients for S3 and etcd use.
+pub fn install_crypto() {
+    // See `ironfield_transport_tls` for why it is ring.
+    #[allow(deprecated)]
+    let _already_installed = rustls::crypto::ring::default_provider().install_default();
 }

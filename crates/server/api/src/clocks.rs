@@ -1,7 +1,8 @@
 //! Keeps this node's clock with its cell's, even if the system's was wrong when the process started.
 
+use crate::error::Result;
+use crate::node::Node;
 use crate::rpc::Rpc;
-use crate::{Node, Result};
 use futures_util::future::join_all;
 use ironfield_protocol::NodeInfo;
 use ironfield_server_membership::machines::apart_in_a_trial;

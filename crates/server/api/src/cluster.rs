@@ -1,7 +1,8 @@
 //! Fetches the metrics of one node of this cell, by its id.
 
+use crate::error::Result;
+use crate::node::Node;
 use crate::rpc::Rpc;
-use crate::{Node, Result};
 use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 

@@ -3,15 +3,17 @@
 
 mod introductions;
 
-use crate::admission::{Demand, RequestId};
+use crate::error::{Error, Result};
 use crate::leader::{AtCore, AtLeader, CoreResult, status_in, unexpected};
 use crate::matches::Inspect;
+use crate::node::Node;
+use crate::passes;
 use crate::recorded::{LastInputs, Piece, Recorded};
 use crate::rpc::Rpc;
 use crate::saves::rpcs::EnsureUpgraded;
 use crate::seed::Seed;
-use crate::{Error, Node, Result, passes};
 use futures_util::future::join_all;
+use ironfield_core_control::admission::{Demand, RequestId};
 use ironfield_core_host::{
     Call, CellState, Creation, KnownCell, LABEL_BYTES_MAX, NewMatch, Recipient, Refusal, Reply,
     Step,
@@ -94,7 +96,7 @@ impl Node {
         let near = region_for(&wanted, &view, &known)?;
         let demand = Demand::Match { seats: wanted.spec.seats, turn_hz: wanted.spec.turn_hz };
         let is_fork = wanted.registration.parent.is_some();
-        let mut admission = Admission { demand, is_fork, decided: BTreeMap::new() };
+        let mut admission = MatchAdmission { demand, is_fork, decided: BTreeMap::new() };
         let (mut creation, mut step) =
             Creation::begin(wanted, &known, near, clock::now(), &mut rng);
         // The cause of the latest refusal, if it did not come from a core. It tells a caller more.
@@ -223,13 +225,13 @@ fn no_key_group(cell: CellId, why: &Error) -> Error {
 }
 
 /// The admission of one new match. Each cell is asked once, however often allocation is retried.
-struct Admission {
+struct MatchAdmission {
     demand: Demand,
     is_fork: bool,
     decided: BTreeMap<CellId, Result<()>>,
 }
 
-impl Admission {
+impl MatchAdmission {
     async fn in_cell(&mut self, node: &Node, cell: CellId) -> Result<()> {
         if let Some(decision) = self.decided.get(&cell) {
             return decision.clone();
@@ -239,7 +241,7 @@ impl Admission {
                 if self.is_fork {
                     node.call_cell(cell, &EnsureUpgraded).await?;
                 }
-                node.admit(cell, self.demand, RequestId::random()).await
+                node.admit(cell, self.demand, RequestId(fastrand::u64(..))).await
             }
             .await
         } else {

@@ -1,26 +1,23 @@
-//! Decommissioning a host: it is given up, hands everything over, is drained and is removed.
-//!
-//! The command only puts the request in the cell's register. The hosts that stay take each further step
-//! when it is safe, so nothing depends on the caller, or on any one host, staying alive.
+//! Takes the [steps](ironfield_core_control::decommission) by which a host leaves its cell for good.
 
-use crate::admin::{ReadVersion, ensure_stopped, nothing_changed};
-use crate::drain::{self, Drain};
+use crate::admin::ReadVersion;
+use crate::drain::Drain;
+use crate::error::{Result, nothing_changed};
+use crate::hosts::ensure_stopped;
 use crate::members::RunOf;
-use crate::removal::{Inquiry, forget};
+use crate::node::Node;
+use crate::removal::{forget, inquire, record};
 use crate::rpc::Rpc;
-use crate::{Node, Result};
 use futures_util::future::join_all;
-use ironfield_core_host::{Call, Health};
-use ironfield_protocol::api::{Decommission, DecommissionState, NodeState};
+use ironfield_core_control::decommission::{Step, due};
+use ironfield_core_host::Call;
+use ironfield_protocol::api::{Decommission, DecommissionState};
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{CellId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 const STEP_EVERY: Duration = Duration::from_millis(500);
-
-/// Every host but the lowest only stands in for that one, and looks this seldom.
-const STAND_IN_EVERY: Duration = Duration::from_secs(15);
 
 impl Node {
     pub(crate) async fn decommission(&self, cell: CellId, host: NodeId) -> Result<Decommission> {
@@ -39,13 +36,9 @@ impl Node {
             }
             waited += STEP_EVERY;
             let Ok(own) = self.overview().await else { continue };
-            let mut staying =
-                own.hosts.iter().filter(|it| it.heard && it.health != Health::GivenUp);
-            let rank = staying.position(|it| it.id == self.info.id);
-            if rank.is_some_and(|rank| rank == 0 || waited >= STAND_IN_EVERY) {
-                let leaving = own.departures.requested.iter().chain(&own.departures.removed);
-                let members = leaving.filter(|&&host| self.own_host(host).is_some());
-                let outcomes = join_all(members.map(|&host| advance(self, host))).await;
+            if let Some(leaving) = due(self.info.id, &own, waited) {
+                let members = leaving.into_iter().filter(|&host| self.own_host(host).is_some());
+                let outcomes = join_all(members.map(|host| advance(self, host))).await;
                 for error in outcomes.into_iter().filter_map(Result::err) {
                     tracing::info!(%error, "cannot finish decommissioning a host yet");
                 }
@@ -57,31 +50,20 @@ impl Node {
 
 async fn advance(node: &Node, id: NodeId) -> Result<()> {
     let run = RunOf(id).handle(node).await?;
-    let mut inquiry = Inquiry::hold(node, id).await;
-    // So it is, too, when a removed host has been started on its old disk, and has joined the list before it stopped.
-    if !inquiry.case().is_surely_removed() {
-        let may_go = |it: &Inquiry| it.case().is_requested() && obstacle(it, id).is_none();
-        let needs_drain = inquiry
-            .evidence
-            .report_of(id)
-            .is_some_and(|it| it.status.state != NodeState::Draining || it.status.clients > 0);
-        if needs_drain && may_go(&inquiry) {
-            node.call(&node.own_member(id)?, &Drain(run)).await?;
-            inquiry = Inquiry::hold(node, id).await;
+    let mut was_just_drained = false;
+    loop {
+        let inquiry = inquire(node, id).await;
+        match inquiry.next_step(was_just_drained) {
+            Step::Wait => return Ok(()),
+            Step::Drain => node.call(&node.own_member(id)?, &Drain(run)).await?,
+            Step::Record => break record(node, &inquiry).await?,
+            Step::Forget => break,
         }
-        if !may_go(&inquiry) {
-            return Ok(());
-        }
-        inquiry.record(node).await?;
+        was_just_drained = true;
     }
     // A host that runs stops when it hears of its removal.
     ensure_stopped(node, id).await?;
     forget(node, id, run).await
-}
-
-fn obstacle(inquiry: &Inquiry, id: NodeId) -> Option<String> {
-    let is_serving = inquiry.evidence.report_of(id).is_some_and(|it| !it.is_leaving);
-    inquiry.objection().or_else(|| drain::objection(&inquiry.evidence, id).filter(|_| is_serving))
 }
 
 /// Asks a cell to decommission a host, unless something has been decided about it since this version.
@@ -128,20 +110,9 @@ impl Rpc for ReadProgress {
 
     async fn handle(self, node: &Node) -> Result<Decommission> {
         let id = self.0;
-        let inquiry = Inquiry::hold(node, id).await;
-        let departures = || inquiry.evidence.cores().map(|(_, core)| &core.departures);
-        let is_recorded = departures().any(|it| it.removed.contains(&id));
-        let (state, waits_for) = match node.own_member(id) {
-            Err(_) if is_recorded || node.membership.view().removed().any(|it| it == id) => {
-                (DecommissionState::Removed, None)
-            }
-            Err(unknown) => return Err(unknown),
-            Ok(_) if is_recorded => (DecommissionState::Leaving, None),
-            Ok(_) if departures().any(|it| it.requested.contains(&id)) => {
-                (DecommissionState::Leaving, obstacle(&inquiry, id))
-            }
-            Ok(_) => (DecommissionState::InService, None),
-        };
-        Ok(Decommission { state, waits_for })
+        let inquiry = inquire(node, id).await;
+        let has_tombstone = node.membership.view().removed().any(|it| it == id);
+        let progress = inquiry.progress(node.own_member(id).is_ok(), has_tombstone);
+        progress.ok_or_else(|| node.no_such_node(id))
     }
 }

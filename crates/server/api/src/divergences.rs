@@ -1,10 +1,11 @@
 //! Keeps the evidence of a match's divergences beside its replay, and reads it back.
 
 use crate::archive::failed;
+use crate::error::{Error, Result};
 use crate::matches::Inspect;
+use crate::node::Node;
 use crate::recorded::blocking;
 use crate::transfer::Transfer;
-use crate::{Error, Node, Result};
 use bytes::Bytes;
 use futures_util::future::{try_join, try_join_all};
 use ironfield_core_host::{Evidence, EvidenceId, EvidenceTask};
@@ -28,12 +29,15 @@ impl Node {
             Evidence::State(stored, seats) => {
                 let SnapshotClaim { hash, digest, len, .. } = stored.header.claim;
                 // The bytes go first, so that a state which is listed can be downloaded.
-                archive.attach(self, room, Attachment::state(digest), job.packed.clone()).await?;
+                archive
+                    .ingest
+                    .attach(self, room, Attachment::state(digest), job.packed.clone())
+                    .await?;
                 let state = SideState { seats, hash, digest, len };
                 (Attachment::Claim(turn, side), serde_json::to_vec(&state)?)
             }
         };
-        archive.attach(self, room, name, json.into()).await
+        archive.ingest.attach(self, room, name, json.into()).await
     }
 
     pub(crate) async fn divergence(
@@ -118,7 +122,14 @@ impl Transfer for GetAttachment {
     const SINCE: Format = Format(2);
 
     async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
-        match node.host()?.archive.find_attachment(node, self.0, self.1).await.map_err(failed)? {
+        match node
+            .host()?
+            .archive
+            .finder
+            .find_attachment(node, self.0, self.1)
+            .await
+            .map_err(failed)?
+        {
             Lookup::Unreadable => {
                 Err(Error::unavailable("part of the archive is damaged or out of reach"))
             }

@@ -1,22 +1,14 @@
-//! Draining a node, and the check that its cell can do without it.
-//!
-//! A node first shows in its reports that it is asking, and only then looks at the others. So of two
-//! that ask at once, at least one sees the other.
+//! Drains a node, once its cell [can do without it](ironfield_core_control::drain).
 
-use crate::admin::nothing_changed;
-use crate::health::{Evidence, places};
-use crate::members::ListMembers;
-use crate::rpc::Rpc;
-use crate::{Error, Node, Result, edge_list};
-use ironfield_protocol::api::{GroupStatus, NodeState};
-use ironfield_protocol::{EdgeOrder, NodeId};
+use crate::edge_list;
+use crate::error::{Error, Result, nothing_changed};
+use crate::node::Node;
+use crate::rpc::{ListMembers, Rpc};
+use ironfield_core_control::drain::{groups_that_need, has_a_rival, objection};
+use ironfield_protocol::{EdgeRanking, NodeId};
 use ironfield_server_membership::RunId;
 use serde::{Deserialize, Serialize};
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
-
-/// The current replicas that a group needs to save a turn.
-const MAJORITY: usize = 2;
 
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a draining edge waits for its clients to move.
@@ -25,47 +17,6 @@ const CLIENTS_GRACE: Duration = Duration::from_secs(10);
 /// How long a node waits for one with a higher id, which is asking at the same time, to give way.
 const RIVAL_GIVES_WAY_WITHIN: Duration = Duration::from_secs(3);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
-
-/// How many groups may have a majority now, and might lose it if `host` stopped. Hosts that are
-/// about to stop too are not counted on, and nor is one that is running but gave no report. Two of
-/// those that stay must have room on their disks, and hear each other.
-fn groups_that_need(evidence: &Evidence, host: NodeId) -> usize {
-    let is_unknown = |id: NodeId| {
-        evidence.cores().all(|(other, _)| other != id) && !evidence.hosts_that_hear(id).is_empty()
-    };
-    let is_leaving =
-        |id| evidence.reports.iter().any(|it| it.status.info.id == id && it.is_leaving);
-    let view = |of: NodeId, from: NodeId| {
-        let (_, core) = evidence.cores().find(|(host, _)| *host == from)?;
-        core.hosts.iter().find(|host| host.id == of)
-    };
-    let can_count_on = |of, from| {
-        view(of, from).is_some_and(|it| it.heard) && !view(of, of).is_some_and(|it| it.out_of_room)
-    };
-    let needs_it = |group: &&GroupStatus| {
-        let replicas = || group.replicas.iter().copied();
-        let is_current = |id: &NodeId| !group.behind.contains(id);
-        let working: Vec<_> = replicas().filter(|id| is_current(id) || is_unknown(*id)).collect();
-        let staying = replicas().filter(is_current).filter(|&id| id != host && !is_leaving(id));
-        let staying = Vec::from_iter(staying);
-        let are_a_majority = |a, b| a < b && can_count_on(a, b) && can_count_on(b, a);
-        let keeps_one = staying.iter().any(|&a| staying.iter().any(|&b| are_a_majority(a, b)));
-        working.contains(&host) && working.len() >= MAJORITY && !keeps_one
-    };
-    evidence.groups().iter().filter(needs_it).count()
-}
-
-/// Says why the cell cannot do without node `id`, if it cannot.
-pub fn objection(evidence: &Evidence, id: NodeId) -> Option<String> {
-    if let groups @ 1.. = groups_that_need(evidence, id) {
-        return Some(format!(
-            "{groups} group(s) would lose their majority without host {id}; first mend or replace \
-             the hosts that `health` names"
-        ));
-    }
-    let seats = places::lacking_without(evidence, |node| node.id == id)?;
-    Some(format!("{seats} seat(s) would find no place without node {id}; first add another"))
-}
 
 /// Asks a host whether its cell can do without this node. Only a host is sure to reach every member.
 #[derive(Clone, Serialize, Deserialize)]
@@ -78,31 +29,13 @@ impl Rpc for MayDrain {
     async fn handle(self, node: &Node) -> Result<()> {
         let deadline = Instant::now() + RIVAL_GIVES_WAY_WITHIN;
         loop {
-            let evidence = Evidence::gather(node).await;
+            let evidence = node.gather_evidence().await;
             let Some(why) = objection(&evidence, self.0) else { return Ok(()) };
-            let mut later = evidence.reports.iter().filter(|it| it.status.info.id > self.0);
-            let has_rival = later.any(|it| it.is_leaving && it.status.state != NodeState::Draining);
-            if !has_rival || Instant::now() > deadline {
+            if !has_a_rival(&evidence, self.0) || Instant::now() > deadline {
                 return Err(nothing_changed(why));
             }
             tokio::time::sleep(LOOK_AGAIN_AFTER).await;
         }
-    }
-}
-
-/// Counts one request to drain this node, for as long as it lives.
-struct Asking<'a>(&'a AtomicUsize);
-
-impl Asking<'_> {
-    fn begin(count: &AtomicUsize) -> Asking<'_> {
-        count.fetch_add(1, Ordering::SeqCst);
-        Asking(count)
-    }
-}
-
-impl Drop for Asking<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::SeqCst);
     }
 }
 
@@ -118,27 +51,22 @@ impl Rpc for Drain {
         node.ensure_same_run(node.info.id, self.0).await?;
         let groups_led = node.host.as_ref().map_or(0, |host| host.core.stats().groups_led);
         let edge = node.edge.stats();
-        if node.is_draining() && groups_led == 0 && edge.players + edge.spectators == 0 {
+        if node.lifecycle.is_draining() && groups_led == 0 && edge.players + edge.spectators == 0 {
             return Err(nothing_changed(format_args!("node {} is already drained", node.info.id)));
         }
-        let _asking = Asking::begin(&node.drains_asked);
+        let _asking = node.lifecycle.ask_to_drain();
         node.call_cell(node.info.cell, &MayDrain(node.info.id)).await?;
         node.drain().await
     }
 }
 
 impl Node {
-    /// Whether this node is draining, or is asking whether it may.
-    pub(crate) fn is_leaving(&self) -> bool {
-        self.drains_asked.load(Ordering::SeqCst) > 0 || self.is_draining()
-    }
-
     /// Drains this node because its process was told to stop, which cannot be refused.
     pub async fn prepare_to_stop(&self) -> Result<()> {
         if self.host.is_none() {
             return self.drain().await;
         }
-        let (evidence, drained) = tokio::join!(Evidence::gather(self), self.drain());
+        let (evidence, drained) = tokio::join!(self.gather_evidence(), self.drain());
         if let groups @ 1.. = groups_that_need(&evidence, self.info.id) {
             tracing::warn!(
                 groups,
@@ -150,9 +78,10 @@ impl Node {
 
     /// Hands over this node's leaderships and then its clients. Only a restart undoes it.
     pub async fn drain(&self) -> Result<()> {
-        self.draining.store(true, Ordering::Relaxed);
+        self.lifecycle.begin_draining();
         let members = ListMembers.handle(self).await?;
-        let mut elsewhere = edge_list::edges(&members, None, EdgeOrder::drawn(fastrand::u128(..)));
+        let mut elsewhere =
+            edge_list::edges(&members, None, EdgeRanking::drawn(fastrand::u128(..)));
         elsewhere.retain(|edge| members.iter().any(|m| m.status.serving && m.info.id == edge.node));
         let (core, edge) = (self.host.as_ref().map(|host| host.core.clone()), self.edge.clone());
         let handed_over = tokio::task::spawn_blocking(move || {

@@ -7,7 +7,7 @@
 #[cfg(test)]
 mod tests;
 
-use ironfield_protocol::{EdgeAddress, EdgeOrder, NodeId, keep_neighbours_apart};
+use ironfield_protocol::{EdgeAddress, EdgeRanking, NodeId, keep_neighbours_apart};
 use ironfield_server_membership::Member;
 
 /// A client gives up long before it has tried this many.
@@ -28,8 +28,8 @@ enum Preference {
 
 /// The edges of `members`, for a client of a match that `leader` leads. Edges that are equally
 /// preferred come in `order`, so that the clients of a dead machine spread over the cell.
-pub fn edges(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -> Vec<EdgeAddress> {
-    let mut preferred = by_preference(members, leader, order);
+pub fn edges(members: &[Member], leader: Option<NodeId>, ranking: EdgeRanking) -> Vec<EdgeAddress> {
+    let mut preferred = by_preference(members, leader, ranking);
     preferred.truncate(EDGES_MAX);
     // The serving edges alternate by themselves, since a client will skip the others.
     let not_serving = preferred.split_off(preferred.partition_point(|it| it.status.serving));
@@ -39,13 +39,13 @@ pub fn edges(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -> Ve
     list.iter().map(|member| member.info.edge.clone()).collect()
 }
 
-fn by_preference(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -> Vec<&Member> {
+fn by_preference(members: &[Member], leader: Option<NodeId>, ranking: EdgeRanking) -> Vec<&Member> {
     let hosts = || members.iter().map(|it| &it.info).filter(|node| node.peer_address.is_some());
     let leaders_machine = hosts().find(|host| Some(host.id) == leader).map(|host| &host.machine);
     let is_beside_leader = |member: &Member| Some(&member.info.machine) == leaders_machine;
     let mut edges: Vec<_> =
         members.iter().filter(|member| member.info.edge.takes_clients()).collect();
-    edges.sort_by_cached_key(|member| order.rank(member.info.id, member.status.edge_threads));
+    edges.sort_by_cached_key(|member| ranking.rank(member.info.id, member.status.edge_threads));
     let nearest = edges.iter().find(|it| it.status.serving && is_beside_leader(it));
     let nearest = nearest.map(|member| member.info.id);
     edges.sort_by_cached_key(|member| match member {

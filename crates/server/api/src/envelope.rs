@@ -3,7 +3,9 @@
 //! Every RPC and transfer goes through here. A call that reaches the wrong node is rejected before
 //! its body is read, and its caller takes that node for unreachable.
 
-use crate::{Error, Node, Result};
+use crate::error::{Error, Result};
+use crate::limits::SERVED_KEY;
+use crate::node::Node;
 use anyhow::Context;
 use axum::extract::Request;
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
@@ -15,7 +17,6 @@ use ironfield_protocol::format::Format;
 use ironfield_protocol::{Identity, NodeInfo};
 use ironfield_server_membership::{Entry, Rejection};
 use ironfield_server_net::Traffic;
-use ironfield_server_net::keys::KeyName;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::time::Duration;
@@ -24,11 +25,6 @@ const FROM: &str = "ironfield-from";
 const TO: &str = "ironfield-to";
 const FOR_KEY: &str = "ironfield-for-key";
 const REJECTION: &str = "ironfield-rejection";
-
-tokio::task_local! {
-    /// The API key whose request this task is serving, at whichever node that request came in.
-    pub static SERVED_KEY: KeyName;
-}
 
 /// Where a call goes, and who must be there.
 #[derive(Clone, Debug)]
@@ -57,11 +53,11 @@ fn decode<T: DeserializeOwned>(headers: &HeaderMap, name: &str) -> anyhow::Resul
     Ok(Format::FIRST.read_tagged(&BASE64.decode(value)?)?.1)
 }
 
-/// Runs a call if the membership admits it, and signs the answer.
+/// Runs a call if the membership accepts it, and signs the answer.
 pub async fn receive(node: &Node, request: Request, next: Next) -> Result<Response> {
     let caller: Entry = decode(request.headers(), FROM).map_err(Error::bad_request)?;
     let meant = decode(request.headers(), TO).map_err(Error::bad_request)?;
-    if let Err(rejection) = node.membership.admit_caller(&caller, meant) {
+    if let Err(rejection) = node.membership.vet_caller(&caller, meant) {
         let headers = [(REJECTION, encode(&rejection))];
         return Ok((StatusCode::MISDIRECTED_REQUEST, headers).into_response());
     }
@@ -117,7 +113,7 @@ impl Node {
         }
         let callee = decode(response.headers(), FROM)
             .with_context(|| format!("no node of this cluster answered ({})", response.status()))?;
-        self.membership.admit_callee(&callee, to.meant)?;
+        self.membership.vet_callee(&callee, to.meant)?;
         Ok(response)
     }
 }

@@ -50,6 +50,11 @@ impl Error {
     }
 }
 
+/// The answer to an operator's command that was not carried out.
+pub fn nothing_changed(why: impl Display) -> Error {
+    Error::conflict(format_args!("nothing changed: {why}"))
+}
+
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Error {
         let code = match refusal {

@@ -1,16 +1,15 @@
 //! Routes a call for a host's core to the leader of the group that it concerns, and waits out a
 //! failover if need be.
 
-use crate::http::Resource;
+use crate::error::{Error, Result};
+use crate::limits::Resource;
+use crate::node::Node;
 use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
-use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::api::MatchStatus;
-use ironfield_protocol::{GroupId, NodeId, NodeInfo, frame};
+use ironfield_protocol::{GroupId, NodeInfo, frame};
 use ironfield_server_membership::Stage;
 use serde::{Deserialize, Serialize};
-use std::collections::HashMap;
-use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -22,29 +21,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 const PRELOAD_TURNS_PER_S: f64 = 200e3;
 const PRELOAD_BYTES_PER_S: f64 = 32e6;
 
-/// The size of the cache of leaders. It only saves a hop, so a full cache is simply emptied.
-const LEADERS_MAX: usize = 65_536;
-
 /// What a host's core answered. A failure to reach the core is an [`Error`] instead.
 pub type CoreResult = Result<Reply, Refusal>;
-
-/// The host that last answered as the leader of each group.
-#[derive(Default)]
-pub struct Leaders(Mutex<HashMap<GroupId, NodeId>>);
-
-impl Leaders {
-    fn get(&self, group: GroupId) -> Option<NodeId> {
-        self.0.lock().unwrap().get(&group).copied()
-    }
-
-    pub fn remember(&self, group: GroupId, leader: NodeId) {
-        let mut leaders = self.0.lock().unwrap();
-        if leaders.len() >= LEADERS_MAX {
-            leaders.clear();
-        }
-        leaders.insert(group, leader);
-    }
-}
 
 /// A call for the core of exactly the host that is asked.
 #[derive(Clone, Serialize, Deserialize)]
@@ -58,7 +36,7 @@ impl Rpc for AtCore {
         if let Call::Preload { turns, .. } = &self.0 {
             let worth_s = frame::each(turns).count() as f64 / PRELOAD_TURNS_PER_S
                 + turns.len() as f64 / PRELOAD_BYTES_PER_S;
-            node.preloading.book(Duration::from_secs_f64(worth_s)).await;
+            node.host()?.preloading.book(Duration::from_secs_f64(worth_s)).await;
         }
         let slot = node.limits.take(Resource::CoreCall).await?;
         let stage = || node.membership.view().stage(node.info.cell).clone();

@@ -1,11 +1,12 @@
 //! Looks up, ends and lists matches. A match that has left its replicas is looked for in the
 //! archive.
 
-use crate::http::Resource;
+use crate::error::{Error, Result};
 use crate::leader::{AtCore, AtLeader, status_in};
+use crate::limits::Resource;
+use crate::node::Node;
 use crate::roll_call::KnownHosts;
 use crate::rpc::Rpc;
-use crate::{Error, Node, Result};
 use futures_util::future::{join_all, try_join};
 use ironfield_core_host::{Call, LABEL_BYTES_MAX, Refusal, Reply};
 use ironfield_protocol::api::{MatchPage, MatchQuery, MatchStatus, Phase, ProblemCode};
@@ -63,7 +64,7 @@ async fn status_after(node: &Node, id: MatchId, call: Call) -> Result<MatchStatu
         };
         archived_status(node, id, otherwise).await
     };
-    without_a_stale_denial(lookup, || archive.has_checked_founding()).await
+    without_a_stale_denial(lookup, || archive.custody.has_checked_founding()).await
 }
 
 pub async fn archived_status(node: &Node, id: MatchId, otherwise: Error) -> Result<MatchStatus> {

@@ -2,8 +2,9 @@
 //! carries its gossip and its lookups of other cells.
 
 use crate::envelope::Target;
-use crate::rpc::Rpc;
-use crate::{Error, Node, Result};
+use crate::error::{Error, Result};
+use crate::node::Node;
+use crate::rpc::{ListMembers, Rpc};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use ironfield_protocol::api::MatchStatus;
@@ -34,8 +35,11 @@ impl Node {
 
     pub(crate) fn own_member(&self, id: NodeId) -> Result<NodeInfo> {
         let member = self.own_members().into_iter().find(|member| member.id == id);
-        let unknown = || Error::not_found(format_args!("cell {} has no node {id}", self.info.cell));
-        member.ok_or_else(unknown)
+        member.ok_or_else(|| self.no_such_node(id))
+    }
+
+    pub(crate) fn no_such_node(&self, id: NodeId) -> Error {
+        Error::not_found(format_args!("cell {} has no node {id}", self.info.cell))
     }
 
     /// Fails until this node has a list of cells. Without one it could look for an idempotency key
@@ -174,19 +178,6 @@ impl Rpc for Gossip {
 
     async fn handle(self, node: &Node) -> Result<GossipReply> {
         Ok(node.membership.on_gossip(node, self))
-    }
-}
-
-/// Asks a host for the members of its cell.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct ListMembers;
-
-impl Rpc for ListMembers {
-    const NAME: &str = "members";
-    type Response = Vec<Member>;
-
-    async fn handle(self, node: &Node) -> Result<Vec<Member>> {
-        Ok(node.membership.members(node.status()))
     }
 }
 

@@ -6,11 +6,11 @@
 #[cfg(test)]
 mod tests;
 
-use crate::Result;
 use crate::edge_list::edges;
+use crate::error::Result;
 use crate::rpc::rendezvous;
 use futures_util::future::join_all;
-use ironfield_protocol::{CellId, EdgeAddress, EdgeOrder, MatchId, keep_neighbours_apart};
+use ironfield_protocol::{CellId, EdgeAddress, EdgeRanking, MatchId, keep_neighbours_apart};
 use ironfield_server_membership::Member;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -156,7 +156,7 @@ impl<'a> Sharing<'a> {
             keep_neighbours_apart(&mut abroad, apart, |edge| edge.info.place());
         }
         // Many spectators on the leader's machine would slow the match, so it is not preferred.
-        let home = edges(self.home, None, EdgeOrder::drawn(fastrand::u128(..)));
+        let home = edges(self.home, None, EdgeRanking::drawn(fastrand::u128(..)));
         abroad.iter().map(|edge| edge.info.edge.clone()).chain(home).collect()
     }
 }

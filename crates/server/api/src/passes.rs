@@ -1,74 +1,54 @@
 //! Issues passes. A pass is a signed ticket, and the list of edges at which to present it.
 
-use crate::admission::{RequestId, Watched};
 use crate::edge_list::edges;
+use crate::error::{Error, Result};
 use crate::matches::{Inspect, unless_cut_off};
+use crate::node::Node;
 use crate::overflow::{Sharing, cells_to_ask};
-use crate::{Error, Node, Result};
 use futures_util::future::join_all;
+use ironfield_core_control::admission::{RequestId, Watched};
 use ironfield_core_host::OrderError;
-use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes};
+use ironfield_protocol::api::{
+    MatchStatus, Pass, PassRequest, Passes, SPECTATORS_PER_REQUEST_MAX, schema,
+};
 use ironfield_protocol::limits::spectator_packets_per_s;
+use ironfield_protocol::limits::{TICKET_TTL_DEFAULT_S, TICKET_TTL_MAX_S};
 use ironfield_protocol::ticket::{Grant, Ticket};
-use ironfield_protocol::{EdgeAddress, EdgeOrder, MatchId, PassGeneration, Seat, SeatResult};
+use ironfield_protocol::{EdgeAddress, EdgeRanking, MatchId, PassGeneration, Seat, SeatResult};
 use ironfield_server_membership::Stage;
 use ironfield_server_net::clock;
+use schemars::JsonSchema;
 use serde::Deserialize;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::time::Duration;
 use tokio::time::timeout;
 
-const LIFETIME_DEFAULT_S: u32 = 12 * 3600;
-const LIFETIME_MAX_S: u32 = 7 * 24 * 3600;
-const SPECTATORS_PER_REQUEST_MAX: u32 = 1000;
 const CACHES_MAX: usize = 16;
 const CACHE_URL_BYTES_MAX: usize = 1024;
 
 /// Another cell that takes longer than this to admit spectators gets none of them.
 const OVERFLOW_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The most matches whose audiences one node keeps count of.
-const AUDIENCES_MAX: usize = 65_536;
-
 /// The body of `POST /v1/matches/{id}/broadcast`.
-#[derive(Default, Deserialize)]
+#[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
+#[schemars(!default)]
 pub struct BroadcastRequest {
+    /// The URLs of the caches in front of the API, best first.
+    #[schemars(length(min = 1, max = CACHES_MAX), inner(length(max = CACHE_URL_BYTES_MAX)))]
     caches: Vec<String>,
+    /// The pass lasts for between three quarters of this and all of it.
+    #[schemars(transform = schema::ticket_ttl)]
     ticket_ttl_s: Option<u32>,
-}
-
-/// How many spectators' passes this node has issued for each match.
-#[derive(Default)]
-pub struct Audiences(Mutex<HashMap<MatchId, u32>>);
-
-impl Audiences {
-    fn of(&self, id: MatchId) -> u32 {
-        self.0.lock().unwrap().get(&id).copied().unwrap_or(0)
-    }
-
-    fn grow(&self, id: MatchId, by: u32) {
-        let mut audiences = self.0.lock().unwrap();
-        if audiences.len() >= AUDIENCES_MAX {
-            // The counts are halved until half of the matches drop out. Only large audiences
-            // matter, and they survive that.
-            while audiences.len() >= AUDIENCES_MAX / 2 {
-                audiences.values_mut().for_each(|count| *count /= 2);
-                audiences.retain(|_, count| *count > 0);
-            }
-        }
-        let count = audiences.entry(id).or_default();
-        *count = count.saturating_add(by);
-    }
 }
 
 /// Checks the `ticket_ttl_s` of a request, and fills in the default.
 pub fn lifetime(ticket_ttl_s: Option<u32>) -> Result<Duration> {
-    match ticket_ttl_s.unwrap_or(LIFETIME_DEFAULT_S) {
-        seconds @ 1..=LIFETIME_MAX_S => Ok(Duration::from_secs(seconds.into())),
+    match ticket_ttl_s.unwrap_or(TICKET_TTL_DEFAULT_S) {
+        seconds @ 1..=TICKET_TTL_MAX_S => Ok(Duration::from_secs(seconds.into())),
         _ => Err(Error::bad_request(format_args!(
-            "`ticket_ttl_s` must be from 1 to {LIFETIME_MAX_S}"
+            "`ticket_ttl_s` must be from 1 to {TICKET_TTL_MAX_S}"
         ))),
     }
 }
@@ -166,7 +146,7 @@ impl Node {
         lifetime: Duration,
     ) -> Result<Vec<Pass>> {
         let members = self.members_for_players_of(status).await?;
-        let edges = edges(&members, status.leader, EdgeOrder::for_players_of(status.id));
+        let edges = edges(&members, status.leader, EdgeRanking::for_players_of(status.id));
         let pass = |(seat, generation)| {
             self.pass(status, Grant::Seat(seat), generation, lifetime, edges.clone())
         };
@@ -196,7 +176,7 @@ impl Node {
         let cached = |cell| self.membership.view().members_of_other_cell(cell);
         let others: Vec<_> = others.into_iter().filter_map(cached).collect();
         let mut sharing = Sharing::new(id, &members, &others, audience);
-        let (request, asked) = (RequestId::random(), Mutex::new(BTreeSet::new()));
+        let (request, asked) = (RequestId(fastrand::u64(..)), Mutex::new(BTreeSet::new()));
         let packets_per_s = spectator_packets_per_s(status.spec.seats, status.spec.turn_hz);
         let watched = Watched { id, packets_per_s, lifetime_s: lifetime.as_secs() as u32 };
         let admit = async |cell, count| {

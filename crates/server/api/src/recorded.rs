@@ -3,7 +3,7 @@
 //! The file is read twice, a piece at a time: once to check all of it before anything is created,
 //! and once to hand its turns to the match's leader.
 
-use crate::{Error, Result};
+use crate::error::{Error, Result};
 use bytes::Bytes;
 use ironfield_core_host::PRELOAD_BYTES_MAX;
 use ironfield_protocol::api::ProblemCode;

@@ -1,15 +1,14 @@
-//! Removing a node, and the evidence that no turn, replay or result is lost with a host.
-//!
-//! [`RemovalCase`] judges what the hosts' cores say of the groups, and [`Testimony`] what their archives say.
+//! Removes a node, once an [`Inquiry`] has shown that nothing is lost with it.
 
-use crate::admin::{ensure_stopped, nothing_changed};
 use crate::archive::failed;
-use crate::health::{Evidence, listed};
+use crate::error::{Error, Result, nothing_changed};
+use crate::hosts::ensure_stopped;
 use crate::members::RunOf;
+use crate::node::Node;
 use crate::rpc::Rpc;
-use crate::{Error, Node, Result};
-use ironfield_core_host::{Obstacle, RemovalCase};
+use ironfield_core_control::removal::{Archives, Inquiry};
 use ironfield_protocol::NodeId;
+use ironfield_protocol::api::ProblemCode;
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_server_archive::Testimony;
 use ironfield_server_membership::RunId;
@@ -28,127 +27,61 @@ pub async fn remove(node: &Node, id: NodeId, run: RunId) -> Result<()> {
         });
         return Ok(());
     }
-    let inquiry = Inquiry::hold(node, id).await;
+    let inquiry = inquire(node, id).await;
     if !inquiry.case().is_surely_removed() {
         inquiry.objection().map_or(Ok(()), |why| Err(nothing_changed(why)))?;
         node.ensure_same_run(id, run).await?;
-        inquiry.record(node).await?;
+        record(node, &inquiry).await?;
     }
-    forget(node, id, run).await
+    match forget(node, id, run).await {
+        // The hosts finish a recorded removal by themselves, and one may have been quicker.
+        Err(error) if error.code() == ProblemCode::NotFound => Ok(()),
+        outcome => outcome,
+    }
 }
 
 /// Takes a stopped host, whose removal has been decided, out of the archive's roster and the list of members.
 pub async fn forget(node: &Node, id: NodeId, run: RunId) -> Result<()> {
     let is_recorded = node.membership.versions().in_use() > Format::FIRST;
-    if is_recorded && !Inquiry::hold(node, id).await.case().is_recorded() {
+    if is_recorded && !inquire(node, id).await.case().is_recorded() {
         return Err(Error::conflict(format_args!(
             "not every host takes host {id} for removed; give the command again"
         )));
     }
     node.ensure_same_run(id, run).await?;
-    node.host()?.archive.forget(id).await.map_err(failed)?;
+    node.host()?.archive.custody.forget(id).await.map_err(failed)?;
     node.ensure_same_run(id, run).await?;
     node.membership.update(|view| if is_recorded { view.forget(id) } else { view.remove(id) });
     tracing::info!(host = %id, "a host has been removed");
     Ok(())
 }
 
-/// What every host has just said that bears on the removal of host `id`.
-pub struct Inquiry {
-    id: NodeId,
-    pub evidence: Evidence,
-    testimonies: BTreeMap<NodeId, Testimony>,
+/// Asks every host what bears on the removal of host `id`.
+pub async fn inquire(node: &Node, id: NodeId) -> Inquiry {
+    let (mut others, question) = (node.own_hosts(), Testify(id));
+    others.retain(|host| host.id != id);
+    let (evidence, answers) =
+        tokio::join!(node.gather_evidence(), node.call_each(&others, &question));
+    let answers = others.iter().zip(answers);
+    let said = BTreeMap::from_iter(answers.filter_map(|(host, it)| Some((host.id, it.ok()?))));
+    let in_doubt = evidence.cores().filter(|(_, core)| core.is_in_doubt).map(|it| it.0);
+    let archives = Archives {
+        answered: said.keys().copied().collect(),
+        is_any_a_folder: said.values().any(|it| it.is_folder),
+        restarted: Testimony::restarted(&said, &Vec::from_iter(in_doubt)),
+        last_copies: Testimony::last_copies(&said),
+    };
+    Inquiry { id, evidence, archives }
 }
 
-impl Inquiry {
-    pub async fn hold(node: &Node, id: NodeId) -> Inquiry {
-        let (mut others, question) = (node.own_hosts(), Testify(id));
-        others.retain(|host| host.id != id);
-        let (evidence, answers) =
-            tokio::join!(Evidence::gather(node), node.call_each(&others, &question));
-        let answers = others.iter().zip(answers);
-        let testimonies = answers.filter_map(|(host, it)| Some((host.id, it.ok()?))).collect();
-        Inquiry { id, evidence, testimonies }
-    }
-
-    pub fn case(&self) -> RemovalCase<'_> {
-        let members = self.evidence.reports.iter().map(|report| &report.status.info);
-        let has_answered = |host| host == self.id || self.testimonies.contains_key(&host);
-        let in_doubt = self.evidence.cores().filter(|(_, core)| core.is_in_doubt);
-        RemovalCase {
-            host: self.id,
-            asked: members.filter(|it| it.peer_address.is_some()).map(|it| it.id).collect(),
-            cores: self.evidence.cores().filter(|it| has_answered(it.0)).collect(),
-            restarted: Testimony::restarted(
-                &self.testimonies,
-                &Vec::from_iter(in_doubt.map(|it| it.0)),
-            ),
-        }
-    }
-
-    /// Says what to wait for, or what to do, unless the host can be removed.
-    pub fn objection(&self) -> Option<String> {
-        let (id, case) = (self.id, self.case());
-        let of_groups = match case.obstacle() {
-            Some(Obstacle::Groups(held)) => {
-                let advice = match case.is_requested() {
-                    true => "they move once a spare host has room",
-                    false => "give it up, and let them be replaced first",
-                };
-                return Some(format!("{held} group(s) still count on host {id}; {advice}"));
-            }
-            Some(Obstacle::Silent(hosts)) => {
-                return Some(format!(
-                    "host(s) {} do not answer, and may share a group with host {id}; start them, or \
-                     accept their loss",
-                    listed(&hosts)
-                ));
-            }
-            Some(Obstacle::Forgotten) => Some(format!(
-                "host {id} may hold a group that its other hosts have forgotten, or that was lost with them"
-            )),
-            Some(Obstacle::OnlyLog(group)) => {
-                Some(format!("host {id} may have the only log of group {group}"))
-            }
-            None if case.has_nothing_to_lose() => return None,
-            None => None,
-        };
-        let of_archive = Testimony::last_copies(&self.testimonies).map(|hosts| {
-            let why = match hosts.is_empty() {
-                true => "no running host has compared its folder with it".into(),
-                false => format!(
-                    "the folders of host(s) {} are damaged, gone or not in use, or may have been replaced since it last checked them",
-                    listed(&hosts)
-                ),
-            };
-            format!("host {id} may have the last copies of archived matches, since {why}")
-        });
-        let why = of_archive.or(of_groups);
-        let Some(own) = self.evidence.report_of(id) else {
-            return why.map(|why| {
-                format!(
-                    "{why}. Start it until `health` has nothing to say of the archive; or, if its disk is \
-                     gone for good, run `ironfield admin accept-loss {id}` first"
-                )
-            });
-        };
-        let has_folder = self.testimonies.values().any(|it| it.is_folder);
-        own.archive_problem
-            .as_ref()
-            .filter(|_| has_folder)
-            .map(|it| format!("host {id} {it}"))
-            .or(why)
-    }
-
-    /// Has the cell's register record the removal. Format 1 has no place for that.
-    pub async fn record(&self, node: &Node) -> Result<()> {
-        // An `accept-loss` whose node died may have told only the hosts' cores.
-        node.accept_lost_folder(self.id, false).await?;
-        let (case, format) = (self.case(), Needs::met_by(node.membership.versions().in_use()));
-        match format.filter(|_| !case.is_recorded()) {
-            Some(format) => node.call_hosts(case.call(format), Some(self.id)).await,
-            None => Ok(()),
-        }
+/// Has the cell's register record the removal. Format 1 has no place for that.
+pub async fn record(node: &Node, inquiry: &Inquiry) -> Result<()> {
+    // An `accept-loss` whose node died may have told only the hosts' cores.
+    node.accept_lost_folder(inquiry.id, false).await?;
+    let (case, format) = (inquiry.case(), Needs::met_by(node.membership.versions().in_use()));
+    match format.filter(|_| !case.is_recorded()) {
+        Some(format) => node.call_hosts(case.call(format), Some(inquiry.id)).await,
+        None => Ok(()),
     }
 }
 
@@ -161,6 +94,6 @@ impl Rpc for Testify {
     type Response = Testimony;
 
     async fn handle(self, node: &Node) -> Result<Testimony> {
-        Ok(node.host()?.archive.testify(node, self.0).await)
+        Ok(node.host()?.archive.custody.testify(node, self.0).await)
     }
 }

@@ -1,10 +1,11 @@
 //! Finds the replay of a match that is over: in the archive, or still on the match's replicas.
 
+use crate::error::{Error, Result};
 use crate::leader::{AtLeader, status_in, unexpected};
 use crate::matches::{Inspect, gone, unless_outranked};
+use crate::node::Node;
 use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
 use crate::transfer::Transfer;
-use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::api::{MatchStatus, ProblemCode};
 use ironfield_protocol::replay::{Codec, stream};
@@ -93,7 +94,7 @@ impl Transfer for Download {
         };
         let (archive, began) = (&node.host()?.archive, Instant::now());
         let failure = tokio::select! {
-            stored = archive.get_own(node, name) => match stored {
+            stored = archive.finder.get_own(node, name) => match stored {
                 Ok(Lookup::Found(file)) => return Ok(Some(file)),
                 other => other.err(),
             },

@@ -1,17 +1,14 @@
-//! Retires a cell in two steps, so that none of its replays or results is lost.
-//!
-//! First the running cell is closed, and records in etcd when it has archived its last match. Then
-//! it is stopped, and another cell, which that record must name as sharing its archive, becomes its
-//! heir. Silence proves nothing here, because a cell that is cut off is silent too.
+//! Carries out the [retirement] of a cell: asks its hosts and the other cells, and writes each stage to etcd.
 
-use crate::admin::nothing_changed;
+use crate::archive;
 use crate::envelope::Target;
+use crate::error::{Error, Result, nothing_changed};
 use crate::leader::unexpected;
-use crate::members::ListMembers;
-use crate::rpc::Rpc;
-use crate::{Error, Node, Result, archive};
+use crate::node::Node;
+use crate::rpc::{ListMembers, Rpc};
 use futures_util::future::join_all;
-use ironfield_core_host::{Call, Reply, Role};
+use ironfield_core_control::retirement;
+use ironfield_core_host::{Call, Reply};
 use ironfield_protocol::{CellId, NodeInfo};
 use ironfield_server_membership::{Bequest, CellRecord, Draft, Stage};
 use serde::{Deserialize, Serialize};
@@ -21,14 +18,14 @@ fn etcd_failed(error: anyhow::Error) -> Error {
     Error::caused_by("recording that in etcd", error)
 }
 
-/// The version of the record of `cell`, which an order about that cell must name.
+/// The version of the record of `cell`, which a command about that cell must name.
 pub async fn version(node: &Node, cell: CellId) -> u64 {
-    // This brings the view up to date. If it fails, so will the order, and that says why.
+    // This brings the view up to date. If it fails, so will the command, and that says why.
     node.registry.draft(cell).await.ok();
     node.membership.view().record(cell).map_or(0, |record| record.version)
 }
 
-/// Reads the record of `cell` in order to change it, unless it has changed since the order was given.
+/// Reads the record of `cell` in order to change it, unless it has changed since the command was given.
 async fn draft_as_of(node: &Node, cell: CellId, as_of: u64) -> Result<Draft<'_>> {
     let draft = node.registry.draft(cell).await.map_err(etcd_failed)?;
     if draft.record.version != as_of {
@@ -39,7 +36,7 @@ async fn draft_as_of(node: &Node, cell: CellId, as_of: u64) -> Result<Draft<'_>>
     Ok(draft)
 }
 
-/// It writes a new version even of the same stage, which voids any earlier order that is still on its way.
+/// It writes a new version even of the same stage, which voids any earlier command that is still on its way.
 async fn move_to(draft: &mut Draft<'_>, stage: Stage) -> Result<()> {
     draft.record.stage = stage;
     draft.save().await.map_err(etcd_failed)
@@ -47,11 +44,8 @@ async fn move_to(draft: &mut Draft<'_>, stage: Stage) -> Result<()> {
 
 /// Closes this node's cell to new matches. It succeeds only once the cell may be stopped.
 pub async fn close(node: &Node, as_of: u64) -> Result<()> {
-    let (view, cell) = (node.membership.view(), node.info.cell);
-    if !view.cells().into_iter().any(|other| other != cell && *view.stage(other) == Stage::Open) {
-        return Err(nothing_changed("no other cell is open to take the new matches"));
-    }
-    let mut draft = draft_as_of(node, cell, as_of).await?;
+    retirement::check_closing(&node.membership.view()).map_err(nothing_changed)?;
+    let mut draft = draft_as_of(node, node.info.cell, as_of).await?;
     move_to(&mut draft, Stage::Closed).await?;
     confirm_empty(node, &draft.record).await?;
     // A create that was under way may have finished since its host was asked.
@@ -117,7 +111,12 @@ async fn find_sharers(node: &Node, bequests: Vec<Bequest>) -> Result<Vec<CellId>
 }
 
 fn retention_s(node: &Node) -> Result<u64> {
-    Ok(node.host()?.archive.own_retention().map_or(u64::MAX, |retention| retention.as_secs()))
+    Ok(node
+        .host()?
+        .archive
+        .custody
+        .own_retention()
+        .map_or(u64::MAX, |retention| retention.as_secs()))
 }
 
 /// Asks whether every host of a cell sees all the tokens of `cell`, and keeps replays as long.
@@ -135,9 +134,7 @@ impl Rpc for CouldInherit {
 
     async fn handle(self, node: &Node) -> Result<bool> {
         let seen = node.host()?.archive.store().tokens(self.cell).await.map_err(archive::failed)?;
-        let retention_s = retention_s(node)?;
-        let can_take = |it: &Bequest| seen.contains(&it.token) && it.retention_s <= retention_s;
-        let could = self.bequests.iter().all(can_take);
+        let could = retirement::could_inherit(&self.bequests, &seen, retention_s(node)?);
         if !could || self.is_forwarded {
             return Ok(could);
         }
@@ -163,21 +160,8 @@ impl Rpc for ConfirmEmpty {
         let Reply::Overview(overview) = host.core.call(Call::Overview).await? else {
             return Err(unexpected());
         };
-        let rooms = overview.groups.iter().map(|group| group.rooms as usize);
-        if let rooms @ 1.. = rooms.sum::<usize>() + overview.sealed_matches.len() {
-            let why = format!("it holds {rooms} match(es) that are live or wait for the archive");
-            return Err(Error::conflict(why));
-        }
-        let is_recovering = overview.groups.iter().any(|group| group.role == Role::Recovering);
-        if is_recovering || overview.is_in_doubt || !overview.ready && !node.is_draining() {
-            return Err(Error::conflict("it has not caught up"));
-        }
-        if overview.untraced != 0 {
-            return Err(Error::conflict(
-                "disks have forgotten together, so a group may be gone without a trace; bring \
-                 them back, or run `ironfield admin accept-damage --untraced` in that cell",
-            ));
-        }
+        retirement::check_empty(&overview, node.lifecycle.is_draining())
+            .map_err(Error::conflict)?;
         let token = fastrand::u64(..);
         if is_sealed {
             host.archive.store().leave_token(token).await.map_err(archive::failed)?;
@@ -220,23 +204,9 @@ pub async fn retire(node: &Node, cell: CellId, accepts_loss: bool, as_of: u64) -
 }
 
 async fn ensure_nothing_is_lost(node: &Node, cell: CellId, stage: &Stage) -> Result<()> {
-    let Stage::Empty { sharers, bequests } = stage else {
-        return Err(nothing_changed(format_args!(
-            "cell {cell} may hold matches that are not archived; start it, and run `close-cell` \
-             until that succeeds. If its disks are gone, say `--accept-loss`"
-        )));
-    };
-    if !sharers.contains(&node.info.cell) {
-        let sharers = Vec::from_iter(sharers.iter().map(|cell| cell.0));
-        return Err(nothing_changed(format_args!(
-            "cell {} does not share the archive of cell {cell}, or keeps replays less long, so \
-             they would be lost; ask one of the cells that could take them over, which are \
-             {sharers:?}, or say `--accept-loss`",
-            node.info.cell
-        )));
-    }
+    let bequests = retirement::bequests_to(node.info.cell, cell, stage).map_err(nothing_changed)?;
     // This cell may have moved its archive or changed its retention since.
-    let question = CouldInherit { cell, bequests: bequests.clone(), is_forwarded: false };
+    let question = CouldInherit { cell, bequests: bequests.into(), is_forwarded: false };
     let why = match question.handle(node).await {
         Ok(true) => return Ok(()),
         Ok(false) => "it no longer has that archive, or now keeps replays less long".into(),

@@ -4,8 +4,9 @@
 //! that no host has something, each host that it asked names those that it knows to have run in the cell.
 //! One that was not asked counts as silent. The core does the same when it looks for a group.
 
+use crate::error::{Error, Result};
+use crate::node::Node;
 use crate::rpc::Rpc;
-use crate::{Error, Node, Result};
 use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;

@@ -15,33 +15,22 @@
 mod reach;
 
 use crate::envelope::Target;
-use crate::members::ListMembers;
-use crate::{Error, Node, Result};
+use crate::error::{Error, Result};
+use crate::node::{Node, PING_TIMEOUT};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use ironfield_protocol::api::ProblemCode;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, Identity, NodeInfo};
-use ironfield_server_membership::Liveness;
-use ironfield_server_net::Keys;
-use serde::Serialize;
+use ironfield_server_membership::gossip::LocalNode;
+use ironfield_server_membership::{Liveness, Member};
 use serde::de::DeserializeOwned;
-use std::collections::BTreeMap;
-use std::sync::Mutex;
+use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
 
 /// How long a request may wait for a leader. A failover takes at most 2 s, and a second one may
 /// follow the first.
 pub const FAILOVER_TIMEOUT: Duration = Duration::from_secs(8);
-
-/// A connection with a call outstanding is pinged after this much silence.
-const PING_AFTER: Duration = Duration::from_millis(400);
-/// A peer that does not answer a ping in this time is taken for dead.
-const PING_TIMEOUT: Duration = Duration::from_millis(1100);
-
-/// This is longer than the interval between gossip messages, so only connections to other cells
-/// expire.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The limit on a whole call. Only a peer that answers pings and nothing else reaches it.
 const RPC_TIMEOUT: Duration = Duration::from_secs(60);
@@ -81,37 +70,16 @@ impl Target {
     }
 }
 
-/// The pools of connections to other nodes, one for each limit on connecting. A pool is replaced
-/// when the keys change.
-#[derive(Default)]
-pub struct PeerClient {
-    pools: Mutex<BTreeMap<Duration, (u64, reqwest::Client)>>,
-    resolver: crate::Resolver,
-}
+/// Asks a host for the members of its cell. It costs little, so it also serves as a probe.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListMembers;
 
-impl PeerClient {
-    pub fn get(&self, keys: &Keys, connect_timeout: Duration) -> reqwest::Result<reqwest::Client> {
-        let (mut made, version) = (self.pools.lock().unwrap(), keys.version());
-        if let Some((_, client)) =
-            made.get(&connect_timeout).filter(|(made_for, _)| *made_for == version)
-        {
-            return Ok(client.clone());
-        }
-        let mut tls = (*keys.api_client_tls()).clone();
-        tls.alpn_protocols = vec![b"h2".into(), crate::http::NODE_PROTOCOL.into()];
-        let client = reqwest::Client::builder()
-            .tls_backend_preconfigured(tls)
-            .no_proxy()
-            .dns_resolver(self.resolver.clone())
-            .redirect(reqwest::redirect::Policy::none())
-            .http2_prior_knowledge()
-            .connect_timeout(connect_timeout)
-            .http2_keep_alive_interval(PING_AFTER)
-            .http2_keep_alive_timeout(PING_TIMEOUT)
-            .pool_idle_timeout(IDLE_TIMEOUT)
-            .build()?;
-        made.insert(connect_timeout, (version, client.clone()));
-        Ok(client)
+impl Rpc for ListMembers {
+    const NAME: &str = "members";
+    type Response = Vec<Member>;
+
+    async fn handle(self, node: &Node) -> Result<Vec<Member>> {
+        Ok(node.membership.members(node.status()))
     }
 }
 
@@ -248,7 +216,7 @@ impl Node {
     }
 
     /// The URLs of the hosts of `cell`, in the order in which to try them. Each node has a stable
-    /// order of its own, so it needs only one connection to a cell, and the callers spread over
+    /// ranking of its own, so it needs only one connection to a cell, and the callers spread over
     /// that cell's hosts.
     pub(crate) fn entry_points_of(&self, cell: CellId) -> Vec<String> {
         let view = self.membership.view();
@@ -283,7 +251,7 @@ async fn call_in_turn<T, F: Future<Output = Result<T>>>(
     Err(last)
 }
 
-/// Rendezvous hashing. Sorting candidates by this gives each subject an order of its own, which
+/// Rendezvous hashing. Sorting candidates by this gives each subject a ranking of its own, which
 /// stays the same when other candidates come and go.
 pub fn rendezvous(subject: &[u8], candidate: &[u8]) -> [u8; 32] {
     blake3::Hasher::new().update(subject).update(candidate).finalize().into()
@@ -292,6 +260,7 @@ pub fn rendezvous(subject: &[u8], candidate: &[u8]) -> [u8; 32] {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::sync::Mutex;
 
     #[tokio::test]
     async fn the_time_to_connect_grows_only_with_hosts_that_do_not_answer() {
@@ -305,18 +274,5 @@ mod tests {
         let urls = ["busy", "slow 1", "slow 2", "slow 3"].map(String::from).into();
         assert!(call_in_turn(urls, Identity::default(), liveness, call).await.is_ok());
         assert_eq!(*allowed_ms.lock().unwrap(), [1100, 1100, 2200, 4400]);
-    }
-
-    #[tokio::test]
-    async fn each_call_gets_its_own_time_to_connect() {
-        let dir = tempfile::tempdir().unwrap();
-        let (keys, pools) = (Keys::generate(dir.path(), &[]).unwrap(), PeerClient::default());
-        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let url = format!("https://{}", silent.local_addr().unwrap());
-        for allowed in [50, 1500].map(Duration::from_millis) {
-            let (client, began) = (pools.get(&keys, allowed).unwrap(), Instant::now());
-            assert!(client.get(&url).send().await.unwrap_err().is_timeout());
-            assert!(began.elapsed() >= allowed);
-        }
     }
 }

@@ -1,6 +1,6 @@
 //! The seed of a new match, when its creator leaves it out.
 
-use crate::{Error, Result};
+use crate::error::{Error, Result};
 use serde_json::Value;
 
 /// JavaScript holds whole numbers of up to this many bits exactly, so no JSON reader rounds a seed

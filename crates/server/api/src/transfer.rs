@@ -5,7 +5,8 @@
 //! disk at once, so a slow client at the far end never stalls the connection between nodes.
 
 use crate::envelope::Target;
-use crate::{Error, Node, Result};
+use crate::error::{Error, Result};
+use crate::node::Node;
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use base64::Engine;

@@ -9,14 +9,13 @@
 //!
 //! No log makes two hosts' versions of an attachment equal. Either is true, and a store keeps the first that it gets.
 
-use crate::{Archive, Blob, Cell, Lookup, Name, Part, Result, blocking, checksum, streaming};
-use anyhow::Context;
+use crate::envelope;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
 use ironfield_core_archive::Attachment;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::{MatchId, frame};
+use ironfield_server_storage::Blob;
 use std::collections::BTreeMap;
 use std::io::Read;
 
@@ -27,47 +26,14 @@ const ENCLOSURE: &[u8] = br#""attachments":"#;
 
 pub type Attachments = BTreeMap<Attachment, Bytes>;
 
-impl Archive {
-    /// Stores an attachment as an object of its own, at any time in a match's life. It succeeds once losing any one
-    /// machine cannot lose that, and fails until the cell uses format 2.
-    pub async fn attach(
-        &self,
-        cell: &impl Cell,
-        id: MatchId,
-        attachment: Attachment,
-        bytes: Bytes,
-    ) -> Result<()> {
-        let needs = Needs::met_by(cell.format()).context("the cell has yet to be upgraded")?;
-        let write =
-            move || Ok(checksum::with_trailer([&opening(id, attachment), &bytes[..]].concat()));
-        self.ingest_one(Name::Attachment(needs, id, attachment), blocking(write).await?).await
-    }
+/// The file of an attachment that is an object of its own.
+pub(crate) fn file_of(id: MatchId, attachment: Attachment, bytes: &[u8]) -> Blob {
+    envelope::with_trailer([&opening(id, attachment), bytes].concat())
+}
 
-    /// Finds an attachment of a match of this cell, in whichever way it was stored.
-    pub async fn find_attachment(
-        &self,
-        cell: &impl Cell,
-        id: MatchId,
-        attachment: Attachment,
-    ) -> Result<Lookup<Bytes>> {
-        let Some(needs) = Needs::met_by(cell.format()) else { return Ok(Lookup::Absent) };
-        let status = self.find_match(cell, id, Part::Status).await;
-        if let Lookup::Found(status) = &status
-            && let Some(bytes) = enclosed(&streaming::whole(status.clone()).await?, attachment)
-        {
-            return Ok(Lookup::Found(bytes));
-        }
-        Ok(match (self.find(cell, Name::Attachment(needs, id, attachment)).await, status) {
-            (Lookup::Found(blob), _) => {
-                let file = streaming::whole(blob).await?;
-                Lookup::Found(
-                    file.slice(opening(id, attachment).len()..file.len() - blake3::OUT_LEN),
-                )
-            }
-            (Lookup::Unreadable, _) | (_, Lookup::Unreadable) => Lookup::Unreadable,
-            (Lookup::Absent, _) => Lookup::Absent,
-        })
-    }
+/// The bytes in such a file, once that has been checked.
+pub(crate) fn contents(id: MatchId, attachment: Attachment, file: Bytes) -> Bytes {
+    file.slice(opening(id, attachment).len()..file.len() - blake3::OUT_LEN)
 }
 
 fn opening(id: MatchId, attachment: Attachment) -> Vec<u8> {
@@ -92,7 +58,7 @@ pub(crate) fn digest_of_attachment(
 pub(crate) fn enclose(attachments: &Attachments, status: &[u8]) -> Blob {
     let texts = attachments.iter().map(|(name, bytes)| (name.to_string(), BASE64.encode(bytes)));
     let texts = serde_json::to_vec(&BTreeMap::from_iter(texts)).expect("strings serialise");
-    checksum::with_checksum(&[b"{", ENCLOSURE, &texts, b",", &status[1..]].concat())
+    envelope::with_checksum(&[b"{", ENCLOSURE, &texts, b",", &status[1..]].concat())
 }
 
 /// Parts the members of a status into the JSON object of its attachments, and the rest.
@@ -102,8 +68,8 @@ pub(crate) fn split_enclosure(members: &[u8]) -> Option<(&[u8], &[u8])> {
     Some((texts, rest.strip_prefix(b",")?))
 }
 
-fn enclosed(status: &[u8], attachment: Attachment) -> Option<Bytes> {
-    let (texts, _) = split_enclosure(checksum::members(status)?)?;
+pub(crate) fn enclosed(status: &[u8], attachment: Attachment) -> Option<Bytes> {
+    let (texts, _) = split_enclosure(envelope::members(status)?)?;
     let texts: BTreeMap<&str, &str> = serde_json::from_slice(texts).ok()?;
     Some(BASE64.decode(texts.get(&attachment.to_string()[..])?).ok()?.into())
 }

@@ -1,8 +1,9 @@
 //! An archive in an S3 bucket. Every new object is written on the condition that its name is still free.
 
-use crate::{Blob, Result, streaming};
-use anyhow::{Context, bail};
+use crate::streaming;
+use anyhow::{Context, Result, bail};
 use futures_util::TryStreamExt;
+use ironfield_server_storage::Blob;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;

@@ -1,12 +1,14 @@
 //! What the archive needs of the process around it: the cell's hosts, and a way to call them.
 
-use crate::{
-    Blob, Checksum, Difference, Inquiry, Lookup, Name, News, Probe, ProbeAnswer, Result, Summary,
-    Whereabouts,
+use crate::checksum::Checksum;
+use anyhow::Result;
+use ironfield_core_archive::{
+    CellView, Difference, Head, HeadsReport, Inquiry, Keeper, Lookup, Name, News, Probe,
+    ProbeAnswer, Summary, Whereabouts,
 };
-use ironfield_core_archive::{Head, HeadsReport, Keeper};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, Digest, MatchId, NodeId};
+use ironfield_server_storage::Blob;
 
 /// Each call runs the method that its comment names on `host`, which may be this host.
 pub trait Cell: Sync {
@@ -54,21 +56,29 @@ pub trait Cell: Sync {
         Vec::new()
     }
 
-    /// [`Archive::answer_probe`](crate::Archive::answer_probe).
+    /// All that the core asks about the cell.
+    fn view(&self) -> CellView {
+        let keepers = self.keepers();
+        let hosts = keepers.iter().map(|it| it.id).chain([self.me()]);
+        let joined = hosts.filter(|&it| self.has_joined(it)).collect();
+        CellView { keepers, joined, inherited: self.inherited(), format: self.format() }
+    }
+
+    /// [`Custody::answer_probe`](crate::Custody::answer_probe).
     fn probe(&self, host: NodeId, probe: Probe)
     -> impl Future<Output = Result<ProbeAnswer>> + Send;
 
-    /// [`Archive::whereabouts`](crate::Archive::whereabouts).
+    /// [`Custody::whereabouts`](crate::Custody::whereabouts).
     fn whereabouts(
         &self,
         host: NodeId,
         inquiry: Inquiry,
     ) -> impl Future<Output = Result<Whereabouts>> + Send;
 
-    /// [`Archive::news_for`](crate::Archive::news_for) this host.
+    /// [`Custody::news_for`](crate::Custody::news_for) this host.
     fn news(&self, host: NodeId) -> impl Future<Output = Result<News>> + Send;
 
-    /// [`Archive::hear_head`](crate::Archive::hear_head).
+    /// [`Feed::hear_head`](crate::Feed::hear_head).
     fn tell_head(
         &self,
         host: NodeId,
@@ -76,7 +86,7 @@ pub trait Cell: Sync {
         head: Head,
     ) -> impl Future<Output = Result<()>> + Send;
 
-    /// [`Archive::report_heads`](crate::Archive::report_heads).
+    /// [`Feed::report_heads`](crate::Feed::report_heads).
     fn heads(&self, host: NodeId, own: Digest) -> impl Future<Output = Result<HeadsReport>> + Send;
 
     /// [`Store::compare`](crate::Store::compare).

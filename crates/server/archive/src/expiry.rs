@@ -1,209 +1,51 @@
-//! Deletes old objects, by a time that no single host's clock decides.
-//!
-//! A wrong clock could destroy replays in two ways: a fast one makes every object look old, and a
-//! slow one dates a new object in the past. So both use the median of the machines' clocks. Where
-//! there are two medians, each takes the one that keeps the object longer.
+//! Deletes the objects that the core says have expired.
 
-use crate::layout::{FEED, INDEX, REPLAYS};
-use crate::{Archive, Cell, Name, Result};
-use anyhow::Context;
-use std::sync::Mutex;
+use crate::cell::Cell;
+use crate::custody::Custody;
+use ironfield_core_archive::FEED_RETENTION;
+use ironfield_core_archive::layout::{FEED, INDEX, REPLAYS};
+use ironfield_server_net::clock::now;
 use std::time::Duration;
-use tokio::time::Instant;
-
-/// How long the results feed is kept, which is how long a studio's backend may be down without
-/// missing a result.
-const FEED_RETENTION: Duration = Duration::from_secs(14 * 24 * 3600);
-
-/// For this long after the cell's time has jumped, the old time may still be the true one. All machines may
-/// have taken the new one from a server that is wrong.
-const JUMP_DOUBTED_FOR: Duration = Duration::from_secs(24 * 3600);
-
-/// A smaller change is only a slow probe, and must not start that time early.
-const JUMP_MIN_S: u64 = 60;
-
-/// The feed expires in steps of this length, since each step is saved.
-const FEED_STEP_S: u64 = 3600;
 
 const SWEEP_EVERY_MAX: Duration = Duration::from_secs(6 * 3600);
 
-/// The cell's time, in seconds since 1970. The true time is within it if at most one clock is
-/// wrong.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Bounds {
-    earliest: u64,
-    latest: u64,
+pub async fn keep_expiring(custody: &Custody, cell: &impl Cell) {
+    let replays = async {
+        if let Some(retention) = custody.own_retention() {
+            let [replays, index] =
+                [REPLAYS, INDEX].map(|it| keep_sweeping(custody, cell, it, retention));
+            tokio::join!(replays, index);
+        }
+    };
+    tokio::join!(replays, keep_sweeping(custody, cell, FEED, FEED_RETENTION));
 }
 
-impl Bounds {
-    /// Takes the medians of the machines' clocks. A single clock gives `None`, because nothing
-    /// would show that it is wrong.
-    fn of(mut clocks: Vec<u64>) -> Option<Bounds> {
-        clocks.sort_unstable();
-        let count = clocks.len();
-        (count >= 2)
-            .then(|| Bounds { earliest: clocks[(count - 1) / 2], latest: clocks[count / 2] })
-    }
-}
-
-/// One reading of the cell's time, which is carried forward on the monotonic clock.
-#[derive(Clone, Copy)]
-struct Reading(u64, Instant);
-
-impl Reading {
-    fn at(self, now: Instant) -> u64 {
-        self.0 + (now - self.1).as_secs()
-    }
-}
-
-/// The earliest and the latest time that the cell's clocks have lately given.
-#[derive(Default)]
-pub struct CellClock(Mutex<Option<[Reading; 2]>>);
-
-impl CellClock {
-    /// Takes one reading from each machine that answered.
-    pub fn set(&self, clocks: Vec<u64>) {
-        let (Some(new), now) = (Bounds::of(clocks), Instant::now()) else { return };
-        let mut readings = self.0.lock().expect("no holder panics");
-        let [earliest, latest] = readings.map_or([None; 2], |both| {
-            both.map(|old| (now - old.1 < JUMP_DOUBTED_FOR).then_some(old))
-        });
-        *readings = Some([
-            earliest
-                .filter(|old| old.at(now) + JUMP_MIN_S < new.earliest)
-                .unwrap_or(Reading(new.earliest, now)),
-            latest
-                .filter(|old| old.at(now) > new.latest + JUMP_MIN_S)
-                .unwrap_or(Reading(new.latest, now)),
-        ]);
-    }
-
-    fn now(&self) -> Result<Bounds> {
-        let readings = *self.0.lock().expect("no holder panics");
-        let readings = readings.context("no other machine has confirmed the time yet")?;
-        let [earliest, latest] = readings.map(|it| it.at(Instant::now()));
-        Ok(Bounds { earliest, latest })
-    }
-}
-
-impl Archive {
-    pub(crate) fn date_of_new_object(&self) -> Result<u64> {
-        // A bucket ignores the date, so writing to one does not wait for the other hosts.
-        if self.store.is_folder() { Ok(self.clock.now()?.latest) } else { Ok(0) }
-    }
-
-    /// A time that is not before the true one, if the cell's clocks have been compared.
-    pub(crate) fn latest_unix_s(&self) -> u64 {
-        self.clock.now().map_or_else(|_| ironfield_server_net::clock::unix_s(), |now| now.latest)
-    }
-
-    /// Whether the next sweep will delete the object. If so, repair must not bring it back.
-    pub(crate) fn is_expired(&self, cell: &impl Cell, name: Name, archived_unix_s: u64) -> bool {
-        let section = if matches!(name.as_written(), Name::Batch { .. }) { FEED } else { REPLAYS };
-        self.cutoff(cell, section).is_ok_and(|cutoff| archived_unix_s < cutoff)
-    }
-
-    /// Whether a batch that cannot be found may have been swept. The cell's time may have been behind
-    /// since, so this goes by how far the feed has ever expired, unless no recent time bears that out.
-    pub(crate) fn has_batch_expired(&self, stored_unix_s: u64) -> bool {
-        let Ok(now) = self.clock.now() else { return false };
-        let [surely, perhaps] =
-            [now.earliest, now.latest].map(|it| it.saturating_sub(FEED_RETENTION.as_secs()));
-        stored_unix_s < self.identity.feed_expired_before().min(perhaps).max(surely)
-    }
-
-    /// Has the hosts remember how far the feed may be swept by now, and returns that.
-    pub(crate) fn advance_feed_expiry(&self, cell: &impl Cell) -> Result<u64> {
-        let cutoff = self.cutoff(cell, FEED)? / FEED_STEP_S * FEED_STEP_S;
-        self.identity.note_feed_expired_before(cutoff);
-        Ok(cutoff)
-    }
-
-    pub(crate) fn cutoff(&self, cell: &impl Cell, section: &str) -> Result<u64> {
-        let retention =
-            if section == FEED { FEED_RETENTION } else { self.identity.retention(cell)? };
-        Ok(self.clock.now()?.earliest.saturating_sub(retention.as_secs()))
-    }
-
-    pub(crate) async fn keep_expiring(&self, cell: &impl Cell) {
-        let replays = async {
-            if let Some(retention) = self.identity.own_retention() {
-                let [replays, index] =
-                    [REPLAYS, INDEX].map(|it| self.keep_sweeping(cell, it, retention));
-                tokio::join!(replays, index);
-            }
-        };
-        tokio::join!(replays, self.keep_sweeping(cell, FEED, FEED_RETENTION));
-    }
-
-    async fn keep_sweeping(&self, cell: &impl Cell, section: &str, retention: Duration) {
-        loop {
-            // The gap is random, so that hosts which share an archive do not all list it together.
-            let gap = SWEEP_EVERY_MAX.min(retention / 2);
-            tokio::time::sleep(gap.mul_f64(0.5 + fastrand::f64())).await;
-            let sweep = async {
-                let cutoff = match section {
-                    FEED => self.advance_feed_expiry(cell)?,
-                    _ => self.cutoff(cell, section)?,
-                };
-                let mut deleted = anyhow::Ok(0);
-                for owner in self.cells(cell) {
-                    let more = self.store.expire(section, owner, cutoff).await;
-                    let failures = u64::from(more.is_err());
-                    metrics::counter!("ironfield_archive_expiry_failures_total")
-                        .increment(failures);
-                    deleted = deleted.and_then(|so_far| Ok(so_far + more?));
-                }
-                deleted
+async fn keep_sweeping(custody: &Custody, cell: &impl Cell, section: &str, retention: Duration) {
+    loop {
+        // The gap is random, so that hosts which share an archive do not all list it together.
+        let gap = SWEEP_EVERY_MAX.min(retention / 2);
+        tokio::time::sleep(gap.mul_f64(0.5 + fastrand::f64())).await;
+        let sweep = async {
+            let cutoff = match section {
+                FEED => custody.core().advance_feed_expiry(now()).map_err(anyhow::Error::msg)?,
+                _ => custody.match_cutoff(cell)?,
             };
-            match sweep.await {
-                Ok(0) => {}
-                Ok(deleted) => tracing::info!(section, deleted, "expired old parts of the archive"),
-                Err(error) => tracing::warn!(section, %error, "cannot expire the archive"),
+            let mut deleted = anyhow::Ok(0);
+            for owner in custody.cells(cell) {
+                let more = custody.store.expire(section, owner, cutoff).await;
+                let failures = u64::from(more.is_err());
+                metrics::counter!("ironfield_archive_expiry_failures_total").increment(failures);
+                deleted = deleted.and_then(|so_far| Ok(so_far + more?));
             }
-            if section == FEED {
-                self.feed.doubt();
-            }
+            deleted
+        };
+        match sweep.await {
+            Ok(0) => {}
+            Ok(deleted) => tracing::info!(section, deleted, "expired old parts of the archive"),
+            Err(error) => tracing::warn!(section, %error, "cannot expire the archive"),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_jump_of_every_clock_shortens_no_objects_life_for_a_day() {
-        let (start, day) = (1_000_000_000, JUMP_DOUBTED_FOR.as_secs());
-        for jumped in [start - 30 * day, start + 30 * day] {
-            let clock = CellClock::default();
-            [start, jumped].into_iter().for_each(|time| clock.set(vec![time; 3]));
-            let (earliest, latest) = (start.min(jumped), start.max(jumped));
-            assert_eq!(clock.now().unwrap(), Bounds { earliest, latest });
-            tokio::time::advance(JUMP_DOUBTED_FOR).await;
-            clock.set(vec![jumped + day; 3]);
-            assert_eq!(clock.now().ok(), Bounds::of(vec![jumped + day; 3]));
+        if section == FEED {
+            custody.core().tracker.doubt();
         }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn that_day_begins_with_the_jump_though_an_earlier_reading_was_a_little_low() {
-        let (clock, day) = (CellClock::default(), JUMP_DOUBTED_FOR.as_secs());
-        clock.set(vec![0; 3]);
-        tokio::time::advance(JUMP_DOUBTED_FOR - Duration::from_secs(10)).await;
-        clock.set(vec![day - 9; 3]);
-        tokio::time::advance(Duration::from_secs(20)).await;
-        clock.set(vec![30 * day; 3]);
-        assert_eq!(clock.now().unwrap().earliest, day + 11);
-    }
-
-    #[test]
-    fn one_wrong_clock_never_shortens_an_objects_life() {
-        let bounds = |clocks: &[u64]| Bounds::of(clocks.into()).map(|it| (it.earliest, it.latest));
-        assert_eq!(bounds(&[9999]), None);
-        assert_eq!(bounds(&[9999, 500]), Some((500, 9999)));
-        assert_eq!(bounds(&[500, 1]), Some((1, 500)));
-        assert_eq!(bounds(&[9999, 500, 501]), Some((501, 501)));
-        assert_eq!(bounds(&[500, 1, 501, 502]), Some((500, 501)));
     }
 }

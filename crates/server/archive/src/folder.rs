@@ -1,11 +1,12 @@
 //! An archive folder on a file system. Every method may block.
 
-use crate::layout::{self, CUT_OFFS, FEED, FORKS, INDEX, Partition, REPLAYS};
 use crate::stamp::Stamp;
-use crate::store::{FOLDERS, FOREIGN_FOLDER};
-use crate::{Blob, Home, Lookup, Name};
+use crate::system;
+use crate::system::{create_durably, is_missing, unless_missing};
+use ironfield_core_archive::layout::{self, CUT_OFFS, FEED, FORKS, INDEX, Partition, REPLAYS};
+use ironfield_core_archive::{FOLDERS, FOREIGN_FOLDER, Lookup, Name, Volume};
 use ironfield_protocol::{CellId, NodeId};
-use ironfield_server_storage::is_shortage;
+use ironfield_server_storage::{Blob, is_shortage};
 use object_store::local::LocalFileSystem;
 use std::fs::{self, DirEntry, File};
 use std::io::{self, Read, Write};
@@ -14,9 +15,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 use tempfile::NamedTempFile;
-
-/// The device that a folder is on, and its path without links.
-pub type Volume = (u64, PathBuf);
 
 #[derive(Clone)]
 pub struct Folder {
@@ -36,9 +34,9 @@ impl Folder {
         Ok(Folder { root, cell, private, owner: None })
     }
 
-    pub fn settle_in(&mut self, home: &Home) {
-        let stamp = Stamp::new(self.private.with_extension("stamp"), &home.data);
-        self.owner = Some(Arc::new((home.cluster.clone(), stamp)));
+    pub fn settle_in(&mut self, cluster: &str, data: &Path) {
+        let stamp = Stamp::new(self.private.with_extension("stamp"), data);
+        self.owner = Some(Arc::new((cluster.into(), stamp)));
     }
 
     pub fn stamp(&self) -> Option<&Stamp> {
@@ -70,7 +68,7 @@ impl Folder {
     }
 
     pub fn free_bytes(&self) -> io::Result<u64> {
-        crate::free_bytes(&self.root)
+        system::free_bytes(&self.root)
     }
 
     pub fn volume(&self) -> io::Result<Volume> {
@@ -279,7 +277,7 @@ impl Folder {
     pub fn id(&self) -> io::Result<u64> {
         let path = self.private.with_extension("id");
         if !path.try_exists()? {
-            let new = Blob::Memory(crate::random().to_le_bytes().to_vec().into());
+            let new = Blob::Memory(system::random().to_le_bytes().to_vec().into());
             // Another thread may have been quicker.
             self.draft(&new, 0)?.persist_noclobber(&path).ok();
             File::open(parent_of(&self.private))?.sync_all()?;
@@ -336,23 +334,4 @@ fn for_each_entry(
 
 fn parent_of(object: &Path) -> &Path {
     object.parent().expect("an object is in a subfolder")
-}
-
-pub fn create_durably(directory: &Path) -> io::Result<()> {
-    let Some(parent) = directory.parent().filter(|_| !directory.is_dir()) else { return Ok(()) };
-    create_durably(parent)?;
-    fs::create_dir_all(directory)?;
-    // A directory that exists is taken for durable, so one that is not must not be left behind.
-    File::open(parent)?.sync_all().inspect_err(|_| drop(fs::remove_dir(directory)))
-}
-
-pub fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if is_missing(&error) => Ok(None),
-        other => other.map(Some),
-    }
-}
-
-fn is_missing(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
 }

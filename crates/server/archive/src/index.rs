@@ -6,16 +6,20 @@
 
 mod upkeep;
 
-use crate::store::Standing;
-use crate::{Archive, Cell, Positions, Result, blocking};
-use anyhow::{Context, ensure};
+use crate::cell::Cell;
+use crate::custody::Custody;
+use crate::feed::Feed;
+use crate::store::Store;
+use crate::system::blocking;
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
+use ironfield_core_archive::Positions;
 use ironfield_core_search::{Filter, Findings, IndexFile, Tail, scan};
 use ironfield_protocol::{CellId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
@@ -34,16 +38,6 @@ const ARCHIVED_WITHIN_S: u64 = 24 * 3600;
 
 /// A file that goes missing at this age is taken to have expired by a lifecycle rule, after all its matches.
 const MAY_EXPIRE_AFTER_S: u64 = 14 * 24 * 3600;
-
-#[derive(Default)]
-pub struct Index {
-    state: Mutex<State>,
-    wake: Notify,
-    /// The number of the last search that an update has served.
-    served: watch::Sender<u64>,
-    /// Held during a scan, so that searches take one core at most.
-    scanning: tokio::sync::Mutex<()>,
-}
 
 #[derive(Default)]
 struct State {
@@ -77,12 +71,6 @@ impl State {
     }
 }
 
-impl Index {
-    fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("no holder panics")
-    }
-}
-
 /// The hosts that can keep a bucket's index, the best first.
 pub fn indexers(cell: &impl Cell) -> Vec<NodeId> {
     let mut hosts = cell.keepers();
@@ -90,7 +78,36 @@ pub fn indexers(cell: &impl Cell) -> Vec<NodeId> {
     hosts.into_iter().map(|it| it.id).collect()
 }
 
-impl Archive {
+/// The search index of this host's store.
+pub struct Index {
+    store: Arc<Store>,
+    custody: Arc<Custody>,
+    feed: Arc<Feed>,
+    state: Mutex<State>,
+    wake: Notify,
+    /// The number of the last search that an update has served.
+    served: watch::Sender<u64>,
+    /// Held during a scan, so that searches take one core at most.
+    scanning: tokio::sync::Mutex<()>,
+}
+
+impl Index {
+    pub(crate) fn new(custody: &Arc<Custody>, feed: &Arc<Feed>) -> Index {
+        Index {
+            store: custody.store.clone(),
+            custody: custody.clone(),
+            feed: feed.clone(),
+            state: Default::default(),
+            wake: Notify::new(),
+            served: Default::default(),
+            scanning: Default::default(),
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder panics")
+    }
+
     /// Finds the newest `limit` of the store's matches that fit, and says whether that has left none out.
     pub async fn search(
         &self,
@@ -101,15 +118,15 @@ impl Archive {
         self.store.reach_own()?;
         // Another host can take the place of one that is cut off from the bucket.
         ensure!(
-            self.store.is_folder() || self.identity.problem().is_none(),
+            self.store.is_folder() || self.custody.core().identity.problem().is_none(),
             "this host cannot use it"
         );
         let mut is_whole = self.await_update().await;
         filter.from_unix_s = filter.from_unix_s.max(self.indexed_from(cell));
-        let Manifest { files, tail, .. } = self.index.state().manifest.clone();
+        let Manifest { files, tail, .. } = self.state().manifest.clone();
         let (filter, deadline) = (&filter, Instant::now() + SCAN_TIME);
         let scan = async |file: Bytes| {
-            let (filter, _alone) = (filter.clone(), self.index.scanning.lock().await);
+            let (filter, _alone) = (filter.clone(), self.scanning.lock().await);
             anyhow::Ok(blocking(move || Ok(scan(&file, &filter, limit))).await?)
         };
         let mut found = scan(tail.bytes.into()).await?;
@@ -132,42 +149,43 @@ impl Archive {
             }
             width = FILES_AT_ONCE.min(width * 4);
         }
-        is_whole &= matches!(*self.store.standing(), Standing::Confirmed(_));
-        Ok((found, is_whole && !self.may_have_left_bucket(cell).await))
+        is_whole &= self.store.standing().is_confirmed();
+        Ok((found, is_whole && !self.custody.may_have_left_bucket(cell).await))
     }
 
     /// Has the index brought up to date, and returns whether it is now whole.
     async fn await_update(&self) -> bool {
         let search = {
-            let searches = &mut self.index.state().searches;
+            let searches = &mut self.state().searches;
             *searches += 1;
             *searches
         };
-        self.index.wake.notify_one();
-        let mut served = self.index.served.subscribe();
+        self.wake.notify_one();
+        let mut served = self.served.subscribe();
         let is_served = timeout(UPDATE_TIME, served.wait_for(|&it| it >= search)).await.is_ok();
-        is_served && self.index.state().is_whole
+        is_served && self.state().is_whole
     }
 
     /// Matches with earlier dates have expired.
     fn indexed_from(&self, cell: &impl Cell) -> u64 {
-        self.cutoff(cell, crate::layout::INDEX).unwrap_or(0).saturating_sub(ARCHIVED_WITHIN_S)
+        self.custody.match_cutoff(cell).unwrap_or(0).saturating_sub(ARCHIVED_WITHIN_S)
     }
 
     /// Reads a file's entries. If it is gone, the manifest drops it.
     async fn index_file(&self, file: IndexFile) -> Result<Bytes> {
-        if let Some(cached) = self.index.state().cache.get(&file) {
+        if let Some(cached) = self.state().cache.get(&file) {
             return Ok(cached.clone());
         }
         let read = self.store.read_index_file(&file.number.to_string()).await?;
-        let may_have_expired = file.written_unix_s + MAY_EXPIRE_AFTER_S < self.latest_unix_s();
-        let mut state = self.index.state();
+        let may_have_expired =
+            file.written_unix_s + MAY_EXPIRE_AFTER_S < self.custody.latest_unix_s();
+        let mut state = self.state();
         let Some(entries) = read else {
             state.forget(file);
             let is_lost = self.store.is_folder() || !may_have_expired;
             (state.is_doubted, state.is_whole) =
                 (state.is_doubted || is_lost, state.is_whole && !is_lost);
-            self.index.wake.notify_one();
+            self.wake.notify_one();
             return (!is_lost)
                 .then(Bytes::new)
                 .context("a file of the index is missing or damaged");

@@ -3,10 +3,14 @@
 //! An operator's copy takes one host's file for each object, whether or not that is damaged, and may cut a file
 //! short. A bucket is never scrubbed, and a folder only slowly, so nothing else would show that in time.
 
-use crate::store::Standing;
-use crate::{Archive, Cell, Lookup, Name, Pacer, Result, layout};
+use crate::cell::Cell;
+use crate::custody::Custody;
+use crate::pacer::Pacer;
+use crate::store::Store;
+use anyhow::Result;
 use futures_util::{StreamExt, stream};
-use std::sync::{Mutex, MutexGuard};
+use ironfield_core_archive::{Lookup, Name, layout};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 const READS_AT_ONCE: usize = 8;
@@ -15,33 +19,43 @@ const BYTES_PER_S: f64 = 50e6;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 
-/// What holds up this host's reading, as the end of a sentence that begins "Host 1".
-#[derive(Default)]
-pub struct Obstacle(Mutex<Option<String>>);
-
-impl Obstacle {
-    fn get(&self) -> MutexGuard<'_, Option<String>> {
-        self.0.lock().expect("no holder panics")
-    }
+/// Reads the archive back, if this is the host that should.
+pub struct ReadBack {
+    store: Arc<Store>,
+    custody: Arc<Custody>,
+    /// What holds that up, as the end of a sentence that begins "Host 1".
+    obstacle: Mutex<Option<String>>,
 }
 
-impl Archive {
-    pub(crate) fn read_back_problem(&self) -> Option<String> {
-        self.identity.unread_move()?;
+impl ReadBack {
+    pub(crate) fn new(custody: &Arc<Custody>) -> ReadBack {
+        ReadBack {
+            store: custody.store.clone(),
+            custody: custody.clone(),
+            obstacle: Mutex::default(),
+        }
+    }
+
+    fn obstacle(&self) -> MutexGuard<'_, Option<String>> {
+        self.obstacle.lock().expect("no holder panics")
+    }
+
+    pub(crate) fn problem(&self) -> Option<String> {
+        self.custody.core().identity.unread_move()?;
         let waits = "waits for the archive to be read back after its move; keep the old one";
-        Some(self.obstacle.get().clone().unwrap_or(waits.into()))
+        Some(self.obstacle().clone().unwrap_or(waits.into()))
     }
 
     pub(crate) async fn keep_reading_back(&self, cell: &impl Cell) {
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
-            let Some(moves) = self.identity.unread_move() else { continue };
+            let Some(moves) = self.custody.core().identity.unread_move() else { continue };
             // One host is enough. If two take themselves for it, the archive is only read twice.
             let able = cell.keepers().into_iter().filter(|it| !it.is_suspect && !it.is_leaving);
             let is_reader = able.map(|it| it.id).min().is_none_or(|it| it >= cell.me());
-            if is_reader && matches!(*self.store.standing(), Standing::Confirmed(_)) {
+            if is_reader && self.store.standing().is_confirmed() {
                 let failure = self.read_back(cell, moves).await.err();
-                *self.obstacle.get() = failure.as_ref().map(cannot_read);
+                *self.obstacle() = failure.as_ref().map(cannot_read);
                 if failure.is_some() {
                     tokio::time::sleep(RETRY_AFTER).await;
                 }
@@ -53,7 +67,7 @@ impl Archive {
     async fn read_back(&self, cell: &impl Cell, moves: u64) -> Result<()> {
         let (mut unread, pacer) =
             (self.store.all_names(cell.inherited()).await?, &Pacer::default());
-        let is_due = || self.identity.unread_move() == Some(moves);
+        let is_due = || self.custody.core().identity.unread_move() == Some(moves);
         while is_due() {
             let read = |name| async move { (name, self.is_damaged(name, pacer).await) };
             let names = stream::iter(std::mem::take(&mut unread));
@@ -68,10 +82,10 @@ impl Archive {
                 unread.push(name);
             }
             if unread.is_empty() {
-                self.identity.note_read_back(moves);
+                self.custody.core().identity.note_read_back(moves);
                 break;
             }
-            *self.obstacle.get() = failure.or_else(|| {
+            *self.obstacle() = failure.or_else(|| {
                 let (count, path) = (damaged.len(), layout::path(self.store.cell, damaged[0]));
                 Some(format!(
                     "finds damaged files in the archive after its move: {count}, such as {path}. Copy each \

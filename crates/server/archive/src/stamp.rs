@@ -1,10 +1,8 @@
-//! Tells the folder that a host last wrote to from an earlier copy of it, and from any other folder.
-//!
-//! Those have the cell's mark too. So a host counts its writes, in the folder and then in its data
-//! directory. A folder with a lower count than the data directory's may lack what the host has stored.
-//! A count begins at a random number, so a folder from before the host was wiped has one that is far off.
+//! The files of a host's [stamp](ironfield_core_archive::stamp): one in its folder, and one in its data directory.
 
-use crate::folder::{create_durably, unless_missing};
+use crate::system;
+use crate::system::{create_durably, unless_missing};
+use ironfield_core_archive::stamp::{is_current, next};
 use ironfield_server_storage::is_shortage;
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -12,9 +10,6 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-
-/// A folder is ahead of its host's data directory if that is a backup, but never by this many writes.
-const LEAD_MAX: u64 = 1 << 32;
 
 pub struct Stamp {
     in_folder: PathBuf,
@@ -59,7 +54,7 @@ impl Stamp {
         match unless_missing(File::open(&self.in_folder).and_then(|file| read(&file))) {
             Ok(Some(found)) => {
                 self.is_inherited.fetch_or(count == 0 && found.is_some(), SeqCst);
-                Ok(found.is_none_or(|found| covers(found, count)))
+                Ok(is_current(found, count))
             }
             Ok(None) => Ok(count == 0),
             Err(error) if is_shortage(&error) => Err(error),
@@ -82,7 +77,7 @@ impl Stamp {
             _ => unless_missing(File::options().read(true).write(true).open(&self.in_folder))?,
         };
         let found = file.as_ref().map(read).transpose()?;
-        match file.zip(found).filter(|(_, found)| found.is_none_or(|found| covers(found, count))) {
+        match file.zip(found).filter(|&(_, found)| is_current(found, count)) {
             Some((file, found)) => self.raise(Some(&file), found)?,
             None if is_stray => self.raise(None, None)?,
             None => return Ok(()),
@@ -100,19 +95,11 @@ impl Stamp {
 
     fn raise(&self, in_folder: Option<&File>, found: Option<u64>) -> io::Result<()> {
         self.is_inherited.fetch_or(self.is_unused() && found.is_some(), SeqCst);
-        let count = match (found, self.count.load(SeqCst)) {
-            (Some(found), count) if covers(found, count) => found.saturating_add(1),
-            (_, 0) => crate::random() / 2 + 1,
-            (_, count) => count.saturating_add(1),
-        };
+        let count = next(found, self.count.load(SeqCst), system::random);
         in_folder.map_or(Ok(()), |file| write(file, count))?;
         self.count.store(count, SeqCst);
         write(&open(&self.in_data)?, count)
     }
-}
-
-fn covers(found: u64, count: u64) -> bool {
-    count == 0 || found.wrapping_sub(count) < LEAD_MAX
 }
 
 /// Opens a count's file, and creates it durably if there is none.

@@ -7,25 +7,28 @@ mod sweep;
 mod tokens;
 mod writes;
 
-pub use feed::NextBatches;
-
 use crate::bucket::Bucket;
+use crate::checksum;
+use crate::checksum::Checksum;
 use crate::folder::Folder;
-use crate::layout::{self, FEED, Partition, REPLAYS};
+use crate::streaming;
+use crate::system;
+use crate::system::blocking;
 use crate::watchdog::Watchdog;
-use crate::{
-    Blob, Checksum, Difference, Home, Lookup, Name, Result, Summary, blocking, checksum, streaming,
-};
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::TryStreamExt;
-use ironfield_core_archive::Storage;
+use ironfield_core_archive::layout::{self, FEED, Partition, REPLAYS};
+use ironfield_core_archive::{
+    Condition, Difference, FOLDERS, Lookup, Name, Standing, Storage, Summary,
+};
 use ironfield_protocol::api::Relative;
 use ironfield_protocol::{CellId, MatchId, NodeId};
 use ironfield_server_net::{Faults, Traffic};
+use ironfield_server_storage::Blob;
 use object_store::{ObjectStore, ObjectStoreExt};
 use std::collections::BTreeSet;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
 const FOLDER_THREADS: usize = 16;
@@ -34,28 +37,6 @@ enum Place {
     Folder(Folder, Watchdog),
     Bucket(Bucket),
 }
-
-/// Whether a store is known to be the cell's archive. One that is not takes no object, lists nothing,
-/// and calls nothing absent. What it does find can still be used, since each object says what it is.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Standing {
-    /// It is used by itself, and not as a part of a cell.
-    Alone,
-    /// It is, for as long as it has this mark.
-    Confirmed(String),
-    /// It is a folder that the others are filling. It takes objects, and cannot yet say what exists.
-    Filling {
-        /// Its id, if the host is known never to have had another folder. It has then lost nothing, so
-        /// its list of the feed hides nothing.
-        only_id: Option<u64>,
-    },
-    Doubted,
-}
-
-/// The place and the mark of every archive that is kept in folders, whatever their paths.
-pub const FOLDERS: &str = "folders";
-/// What is found in place of that mark in another cluster's folder.
-pub const FOREIGN_FOLDER: &str = "foreign";
 
 pub struct Location<'a> {
     /// A folder, or `s3://bucket/prefix`. S3 takes the usual `AWS_*` variables.
@@ -70,6 +51,7 @@ pub struct Store {
     place: Place,
     /// [`FOLDERS`], or the bucket with its prefix.
     pub(crate) place_name: String,
+    /// A copy of what the core has decided.
     standing: Mutex<Standing>,
     pub(crate) cell: CellId,
     pub(crate) host: NodeId,
@@ -91,7 +73,7 @@ impl Store {
         let Location { archive, cell, host, scratch } = location;
         let place = match archive.strip_prefix("s3://") {
             Some(place) => {
-                let probe = format!("{}/{}", layout::tokens_path(cell), crate::random());
+                let probe = format!("{}/{}", layout::tokens_path(cell), system::random());
                 Place::Bucket(Bucket::open(place, probe.into())?)
             }
             None => {
@@ -121,10 +103,10 @@ impl Store {
     }
 
     /// Makes the store a part of a cell. It reads the data directory, and so may block.
-    pub(crate) fn settle_in(&mut self, home: &Home) {
-        self.reserve_bytes = home.reserve_bytes;
+    pub(crate) fn settle_in(&mut self, cluster: &str, data: &Path, reserve_bytes: u64) {
+        self.reserve_bytes = reserve_bytes;
         if let Place::Folder(folder, _) = &mut self.place {
-            folder.settle_in(home);
+            folder.settle_in(cluster, data);
         }
     }
 
@@ -206,11 +188,16 @@ impl Store {
     /// Whether this is the cell's archive at this moment. A volume that has been unmounted, or a proxy
     /// with no bucket behind it, finds no object and so no mark either.
     pub(crate) async fn is_in_place(&self) -> Result<bool> {
-        let standing = self.standing().clone();
-        Ok(match standing {
-            Standing::Alone => true,
-            Standing::Confirmed(mark) => self.read_mark().await? == Some(mark),
-            Standing::Filling { .. } | Standing::Doubted => false,
+        let condition = self.standing().for_denial();
+        self.meets(condition).await
+    }
+
+    async fn meets(&self, condition: Condition) -> Result<bool> {
+        Ok(match condition {
+            Condition::None => true,
+            Condition::HasMark(mark) => self.read_mark().await? == Some(mark),
+            Condition::HasId(id) => self.in_folder(Folder::id).await? == id,
+            Condition::Unmeetable => false,
         })
     }
 

@@ -1,10 +1,11 @@
 //! Moves large objects between files and asynchronous streams, a chunk at a time.
 
+use crate::system;
+use crate::system::blocking;
 use crate::watchdog::Watchdog;
-use crate::{Blob, blocking};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use ironfield_server_storage::BlobWriter;
+use ironfield_server_storage::{Blob, BlobWriter};
 use std::io::{self, Read, Write};
 use std::path::Path;
 use std::pin::pin;
@@ -70,7 +71,7 @@ pub async fn spool<E: From<io::Error>>(
         if writer.would_spill(chunk.len()) {
             let (bytes, scratch) = (chunk.len() as u64, scratch.to_owned());
             let write = move || {
-                if crate::free_bytes(&scratch)? < keep_free {
+                if system::free_bytes(&scratch)? < keep_free {
                     return Err(io::ErrorKind::StorageFull.into());
                 }
                 writer.write_all(&chunk).map(|()| writer)
@@ -90,5 +91,5 @@ pub async fn whole(blob: Blob) -> io::Result<Bytes> {
         return Ok(bytes);
     }
     let mut file = Vec::new();
-    crate::blocking(move || blob.reader().read_to_end(&mut file).map(|_| file.into())).await
+    blocking(move || blob.reader().read_to_end(&mut file).map(|_| file.into())).await
 }

@@ -4,6 +4,7 @@
 //! threads, and while any call is overdue, every call fails at once. To its peers the host then looks
 //! like one whose disk gives errors.
 
+use crate::system::blocking;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -53,7 +54,7 @@ impl Watchdog {
             (self.clone(), PATIENCE + Duration::from_secs_f64(bytes as f64 / BYTES_PER_S_MIN));
         let call = async {
             let thread = self.threads.clone().acquire_owned().await.expect("it is never closed");
-            crate::blocking(move || {
+            blocking(move || {
                 let deadline = (Instant::now() + allowed, fastrand::u64(..));
                 watchdog.deadlines().insert(deadline);
                 let _running = Running(watchdog, deadline, thread);

@@ -1,115 +1,25 @@
 //! `ironfield admin`: most commands are one request, and print the cell's health afterwards.
 
+mod args;
 mod decommission;
 mod drain;
+mod report;
 
 mod cells;
 
-use crate::remote::Remote;
 use anyhow::{Context, Result, ensure};
+pub use args::Args;
+use args::Command;
 use ironfield_protocol::api::{AddNode, Cluster};
 use ironfield_protocol::{CellId, GroupId, NodeId};
-use ironfield_server_api::{Client, Problem, ProblemName};
-use ironfield_server_membership::{machines, zones};
+use ironfield_server_api::Client;
+use report::{other_keys, own_key_digests, print};
 use reqwest::{Method, RequestBuilder};
-use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 /// After a loss is accepted, one group may find out this much later than another that it has stopped.
 const GROUPS_STOP_WITHIN: Duration = Duration::from_secs(5);
-
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    command: Command,
-    /// The cell to act on [default: that of the node asked]
-    #[arg(long, global = true)]
-    cell: Option<CellId>,
-    /// Print the API's JSON response instead of a table
-    #[arg(long, global = true)]
-    json: bool,
-    #[command(flatten)]
-    remote: Remote,
-}
-
-#[derive(clap::Subcommand)]
-enum Command {
-    /// Show the nodes, and what is wrong. Exits with 0 only if it is safe to take one more host
-    /// away
-    Health {
-        /// Show each cell's health, region and room instead. Exits with 0 only if all are well
-        #[arg(long, conflicts_with = "cell")]
-        all: bool,
-    },
-    /// Found a new cell without waiting for its absent hosts. Only for a cell that has never run:
-    /// with every host up, a cell founds itself. In a founded cell of a new cluster that uses etcd, say that
-    /// there are no older cells
-    Init,
-    /// Add a running node to the cell. One that names a member with --peer adds itself
-    Add {
-        /// The new node's API
-        api: reqwest::Url,
-    },
-    /// Move a node's leaderships and clients elsewhere, until it is restarted. Refused if stopping
-    /// it would cost a group its majority
-    Drain {
-        node: NodeId,
-        /// Wait until the cell can do without the node, for as long as that takes
-        #[arg(long)]
-        wait: bool,
-    },
-    /// Take a host out of its cell for good: give it up, wait until it has handed everything over, drain it
-    /// and remove it. Its process then exits. Safe to repeat and to interrupt, since the cell finishes by itself
-    Decommission { host: NodeId },
-    /// Rebuild a host's replicas on other hosts now, without waiting for it to come back
-    GiveUp {
-        host: NodeId,
-        /// Let it hold replicas again, and call off its decommissioning
-        #[arg(long)]
-        undo: bool,
-    },
-    /// Forget a node that is stopped. Refused while it may have the last copy of anything
-    Remove { node: NodeId },
-    /// Let groups that wait for a host go on without it. Only if its disk is gone for good. It cuts no
-    /// match off: a group that may have lost a turn stays stopped
-    AcceptLoss { host: NodeId },
-    /// Give up the data that `health` reports as lost. A group that has stopped is sealed: its live
-    /// matches are cut off for good, and can be resumed only under new ids
-    AcceptDamage {
-        #[arg(required_unless_present_any = ["all", "untraced"])]
-        group: Option<GroupId>,
-        /// List every group that has stopped, with its matches. With --yes, seal them
-        #[arg(long, conflicts_with_all = ["group", "untraced"])]
-        all: bool,
-        /// Seal the groups that --all lists
-        #[arg(long, requires = "all")]
-        yes: bool,
-        /// Give up every group of which no disk has a trace, so that unknown matches get a 404 again
-        #[arg(long, conflicts_with = "group")]
-        untraced: bool,
-    },
-    /// Go on with the archive as the hosts find it now: in the new place that all are set to use, or
-    /// without the batches of the feed that `health` reports as missing. What it lacks is lost
-    AcceptArchive,
-    /// Close a running cell to new matches, before retiring it. Exits with 0 only once its last
-    /// match is archived, so that its nodes may be stopped; repeat it until then
-    CloseCell {
-        number: CellId,
-        /// Let it take new matches again
-        #[arg(long)]
-        undo: bool,
-    },
-    /// Record that another cell, which was closed and is stopped, is gone for good. The cell that is
-    /// asked serves its replays and results from then on. Its number cannot be used again
-    RetireCell {
-        number: CellId,
-        /// Retire it although it was not closed, or its archive is not shared: what it has not put
-        /// in a shared archive is lost
-        #[arg(long)]
-        accept_loss: bool,
-    },
-}
 
 pub async fn run(args: Args) -> Result<ExitCode> {
     let client = args.remote.client()?;
@@ -171,33 +81,6 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::from(u8::from(is_unwell)))
 }
 
-type KeyDigests = BTreeMap<String, String>;
-
-fn own_key_digests(remote: &Remote) -> Result<KeyDigests> {
-    Ok(remote.keys()?.map(|keys| keys.summary().digests).unwrap_or_default())
-}
-
-/// Nodes compare their keys only with each other's, which all agree if a copy reached none of them.
-fn other_keys(ours: &KeyDigests, cells: &KeyDigests) -> Vec<Problem> {
-    let differing =
-        ours.iter().filter(|&(kind, ours)| cells.get(kind).is_some_and(|it| it != ours));
-    let problem = |(kind, _)| {
-        ProblemName::KeysDiffer.says(format!(
-            "The cell's `{kind}` keys are not those of the folder in --keys. Copy it to every node."
-        ))
-    };
-    differing.map(problem).collect()
-}
-
-const REMEDIES: &str = "Each [name] has a remedy in docs/runbook.md#alerts-and-problems.";
-
-/// Each problem with its name, unless an older host has left that out.
-fn named(problems: &[String], names: &[String]) -> Vec<String> {
-    let names =
-        names.iter().map(|name| format!(" [{name}]")).chain(std::iter::repeat(String::new()));
-    problems.iter().zip(names).map(|(problem, name)| format!("{problem}{name}")).collect()
-}
-
 fn accept_damage(client: &Client, group: GroupId) -> RequestBuilder {
     client.request(Method::POST, &format!("/v1/groups/{group}/accept-damage"))
 }
@@ -228,55 +111,4 @@ async fn seal_all(client: &Client, cell: Option<CellId>, is_confirmed: bool) -> 
         sealed.with_context(|| format!("group {group}"))?;
     }
     Ok(())
-}
-
-fn print(cluster: &Cluster) {
-    let Cluster { cell, cells, nodes, groups, problems, .. } = cluster;
-    let matches: u64 = groups.iter().map(|group| group.rooms).sum();
-    print!("Cell {cell} (of {}): {matches} matches in {} groups", cells.len(), groups.len());
-    match groups.iter().filter(|group| group.stalled).map(|group| group.rooms).sum::<u64>() {
-        0 => println!("\n"),
-        stalled => println!("; {stalled} matches are stalled\n"),
-    }
-    println!(
-        " node  kind     state         leads   holds  clients  build           format  machine        zone      api"
-    );
-    for node in nodes {
-        let (info, version) = (&node.info, node.version.as_ref());
-        println!(
-            "{:>5}  {:<7}  {:<11}  {:>6}  {:>6}  {:>7}  {:<14}  {:<6}  {:<13}  {:<8}  {}",
-            info.id,
-            if info.peer_address.is_some() { "host" } else { "gateway" },
-            format!("{:?}", node.state).to_lowercase(),
-            node.rooms_led,
-            node.rooms_held,
-            node.clients,
-            version.map_or("", |it| &it.build),
-            version
-                .map(|it| format!("{} of {}", it.format_in_use, it.newest_format))
-                .unwrap_or_default(),
-            info.machine,
-            info.zone,
-            info.api.as_deref().unwrap_or_default(),
-        );
-    }
-    if machines::count_detected(nodes.iter().map(|node| &node.info)) == Some(1) {
-        println!(
-            "\nThis cell is only a trial: all of its hosts are on one machine, and would be lost with it."
-        );
-    }
-    let has_zones = !zones::survivable(nodes.iter().map(|node| &node.info)).is_empty();
-    match problems.is_empty() {
-        true if has_zones => {
-            println!("\nAll is well. It is safe to take one host away, or one whole zone.")
-        }
-        true if nodes.iter().any(|node| !node.info.zone.is_empty()) => println!(
-            "\nAll is well. It is safe to take one host away, but not a zone: that needs hosts in three."
-        ),
-        true => println!("\nAll is well. It is safe to take one host away."),
-        false => println!(
-            "\n{}\n{REMEDIES}\nDo not take another host away yet.",
-            named(problems, &cluster.problem_names).join("\n")
-        ),
-    }
 }

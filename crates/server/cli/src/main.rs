@@ -8,19 +8,18 @@ mod keys;
 mod remote;
 mod replay;
 mod server;
+mod version;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
 use ironfield_server_membership::Ousted;
 use std::process::ExitCode;
+use version::BUILD;
 
 /// This allocator is faster than glibc's for the buffers of thousands of rooms, which all grow at
 /// the same time.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-/// The package's version and the commit, such as `0.1.0+a3b3c74`.
-const BUILD: &str = env!("IRONFIELD_BUILD");
 
 const EXIT_ERROR: u8 = 2;
 /// The status of a node that has no place in its cluster. A supervisor should not start it again,

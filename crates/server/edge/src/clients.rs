@@ -1,61 +1,33 @@
 //! One thread's client sockets. This module tells the edge what they have ready, and moves bytes
 //! when the edge says so. It makes no decision about whom to serve first, or whom to turn away.
 
+mod line_metrics;
 mod lines;
 mod live;
+mod slot;
 
 use crate::Config;
 use crate::client_stream::{ClientStream, READ_BYTES, Received, Scratch};
+use crate::clients::live::Live;
 use crate::config::Share;
 use crate::datagrams::Datagrams;
 use crate::listeners::Listener;
-use crate::pass_shares::{Held, NodeShares, PassShares};
+use crate::pass_shares::{NodeShares, PassShares};
 use crate::transport::Transport;
 use crate::unsent::{Counted, Unsent};
 use ironfield_core_edge::{ConnId, Edge, Job, Source, Upcoming};
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::Time;
-use ironfield_transport_udp::{Caller, Event as DatagramEvent};
+use ironfield_server_webtransport::Port;
+use ironfield_transport_udp::{Event as DatagramEvent, Handle};
 use mio::event::Event;
 use mio::{Registry, Token};
 use slab::Slab;
+use slot::{Client, Slot};
 use std::io::{self, ErrorKind};
 
 /// How many connections one task accepts from one listener, which takes about a millisecond.
 const ACCEPT_BATCH: usize = 64;
-
-/// What a [`ConnId`] stands for.
-enum Slot {
-    /// A UDP caller that waits for the answer to its first packet. The task that reads it sends
-    /// that answer and frees the slot. If the handshake succeeds, the connection gets a new slot
-    /// later.
-    Calling(Caller),
-    Open(Client),
-}
-
-struct Client {
-    stream: ClientStream,
-    /// Whether it has been sent `Bye`, after which whatever it sends is thrown away.
-    is_closing: bool,
-    /// Whether the edge has been told that the socket is full.
-    is_blocked: bool,
-    /// Its part of `Clients::unsent`.
-    counted: Counted,
-    /// Its pass's share of the node, if it is a spectator or a standby.
-    held: Option<Box<Held>>,
-}
-
-impl Client {
-    fn slot(stream: ClientStream) -> Slot {
-        Slot::Open(Client {
-            stream,
-            is_closing: false,
-            is_blocked: false,
-            counted: Counted::default(),
-            held: None,
-        })
-    }
-}
 
 pub struct Clients {
     registry: Registry,
@@ -66,16 +38,11 @@ pub struct Clients {
     passes: PassShares,
     /// The bytes that closed sockets had sent since they were last counted.
     uncounted_bytes: u64,
-    lines: lines::Lines,
+    lines: line_metrics::Lines,
 }
 
 impl Clients {
-    pub fn new(
-        registry: Registry,
-        share: &Share,
-        udp: Option<Datagrams>,
-        passes: NodeShares,
-    ) -> Clients {
+    pub fn new(registry: Registry, share: &Share, scratch: Scratch, passes: NodeShares) -> Clients {
         Clients {
             registry,
             // The table has its full size from the start, because growing it would delay turns just
@@ -83,10 +50,10 @@ impl Clients {
             slots: Slab::with_capacity(share.edge.clients_max),
             live: live::Live::default(),
             unsent: Unsent::new(share.unsent_bytes_max),
-            scratch: Scratch::new(udp),
+            scratch,
             passes: PassShares::new(passes),
             uncounted_bytes: 0,
-            lines: lines::Lines::new(),
+            lines: line_metrics::Lines::new(),
         }
     }
 
@@ -100,6 +67,10 @@ impl Clients {
 
     pub fn udp(&mut self) -> Option<&mut Datagrams> {
         self.scratch.udp.as_mut()
+    }
+
+    pub fn webtransport(&mut self) -> Option<&mut Port> {
+        self.scratch.webtransport.as_mut()
     }
 
     /// Accepts one batch of the connections that wait at a listener, and asks for another task
@@ -160,7 +131,13 @@ impl Clients {
         if let Some(victim) = edge.accept(now, arrived, id, source, socket) {
             if let Slot::Open(client @ Client { is_closing: false, .. }) = &mut self.slots[victim.0]
             {
-                client.stream.write(&ironfield_core_edge::refusal(), true, &mut self.scratch);
+                client.stream.write(
+                    now,
+                    victim,
+                    &ironfield_core_edge::refusal(),
+                    true,
+                    &mut self.scratch,
+                );
             }
             self.close(victim);
         }
@@ -208,6 +185,17 @@ impl Clients {
             }
         }
         has_unread
+    }
+
+    /// Takes what browsers have sent over WebTransport.
+    pub fn receive_copies(&mut self, now: Time, edge: &mut Edge) {
+        for arrival in self.webtransport().map(Port::take_arrivals).unwrap_or_default() {
+            if let Some(Slot::Open(client)) = self.slots.get_mut(arrival.owner)
+                && client.stream.browser.as_mut().is_some_and(|it| it.receive(&arrival))
+            {
+                edge.readable(now, ConnId(arrival.owner));
+            }
+        }
     }
 
     /// Disconnects the clients whose passes are now in use at other threads.
@@ -301,7 +289,7 @@ impl Clients {
             client.is_closing = true;
             client.stream.transport.dismiss(&mut self.scratch.udp);
         }
-        client.stream.write(bytes, is_last, &mut self.scratch);
+        client.stream.write(now, id, bytes, is_last, &mut self.scratch);
         self.after_write(now, id, edge);
         while let Some(victim) = self.unsent.victim() {
             self.report_and_close(now, victim, edge);
@@ -354,5 +342,37 @@ impl Clients {
                 client.stream.transport.close(&self.registry, &mut self.scratch.udp);
             }
         }
+    }
+}
+
+impl Clients {
+    /// Performs a [`Task::WriteEach`](ironfield_core_edge::Task::WriteEach).
+    pub fn write_each(&mut self, now: Time, out: &[u8], edge: &mut Edge) {
+        let Live { handles, writes, datagram_writes } = &mut self.live;
+        let mut writes = std::mem::take(writes);
+        edge.take_seat_writes(&mut writes);
+        if let Some(udp) = &mut self.scratch.udp {
+            datagram_writes.clear();
+            writes.retain(|write| {
+                let Some(handle) = handles[write.conn.0] else { return true };
+                datagram_writes.push((Handle(handle.get() as usize - 1), write.bytes.clone()));
+                false
+            });
+            let each = datagram_writes.iter().map(|(handle, bytes)| (*handle, &out[bytes.clone()]));
+            let mut left_over = Vec::new();
+            udp.send_each(now, each, |handle, rest| left_over.push((handle, rest)));
+            for (id, rest) in Vec::from_iter(left_over.iter().map(|it| (udp.owner(it.0), it.1))) {
+                self.write(now, id, rest, false, edge);
+            }
+        }
+        for group in writes.chunks(prefetch::GROUP) {
+            prefetch::group(group.iter(), |it, depth| {
+                self.prefetch(Upcoming::Write(it.conn), depth)
+            });
+            for write in group {
+                self.write(now, write.conn, &out[write.bytes.clone()], false, edge);
+            }
+        }
+        self.live.writes = writes;
     }
 }

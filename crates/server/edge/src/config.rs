@@ -1,10 +1,10 @@
 //! What [`start`](crate::start) is given, and each thread's share of the process's limits.
 
-use crate::Addresses;
 use ironfield_core_edge::{OtherEdge, Settings};
 use ironfield_protocol::keep_neighbours_apart;
 use ironfield_server_membership::{Membership, Status};
 use ironfield_server_net::{Descriptors, Faults, Keys, LocalHost, UdpSender};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 #[derive(Clone)]
@@ -17,6 +17,8 @@ pub struct Config {
     pub own_host: Option<LocalHost>,
     pub threads: usize,
     pub listen: Addresses,
+    /// The `host:port` at which browsers reach the WebTransport listener, if not its own.
+    pub advertised_webtransport: Option<String>,
     /// Whether upstream connections and WebSockets go without TLS.
     pub plaintext: bool,
     pub tuning: Tuning,
@@ -35,9 +37,6 @@ pub struct Tuning {
     /// The memory, for all threads together, for the caches of old turns and snapshots and for
     /// bytes that wait for full sockets.
     pub memory_bytes: usize,
-    /// Whether live turns go before catching up and handshakes. It is turned off only to measure
-    /// what that gains.
-    pub budgets: bool,
     pub udp_sender: UdpSender,
 }
 
@@ -48,7 +47,6 @@ impl Default for Tuning {
             upstream_batch: Settings::default().upstream_batch,
             connections_max: 200_000,
             memory_bytes: 512 << 20,
-            budgets: true,
             udp_sender: UdpSender::default(),
         }
     }
@@ -64,7 +62,7 @@ pub struct Share {
 impl Config {
     /// The most clients of all threads together: in all, and with a socket of their own.
     pub(crate) fn client_limits(&self) -> (usize, usize) {
-        let (Addresses { tcp, tls, websocket, udp }, thread) = (self.listen, self.share().edge);
+        let (Addresses { tcp, tls, websocket, udp, .. }, thread) = (self.listen, self.share().edge);
         let with_sockets = tcp.or(tls).or(websocket).map_or(0, |_| thread.socket_clients_max);
         let in_all = udp.map_or(with_sockets, |_| thread.clients_max);
         (in_all * self.threads, with_sockets * self.threads)
@@ -102,9 +100,17 @@ impl Config {
             upstream_batch: self.tuning.upstream_batch,
             page_cache_bytes: (memory_bytes / 8).min(Settings::default().page_cache_bytes),
             snapshot_cache_bytes: memory_bytes * 3 / 8,
-            budgets: self.tuning.budgets,
             ..Settings::default()
         };
         Share { edge, unsent_bytes_max: memory_bytes / 2 }
     }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Addresses {
+    pub tcp: Option<SocketAddr>,
+    pub tls: Option<SocketAddr>,
+    pub websocket: Option<SocketAddr>,
+    pub udp: Option<SocketAddr>,
+    pub webtransport: Option<SocketAddr>,
 }

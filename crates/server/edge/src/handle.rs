@@ -1,7 +1,9 @@
 //! Starts the edge threads, and gives the rest of the process a [`Handle`] by which to control
 //! them.
 
+use crate::client_stream::Scratch;
 use crate::pass_shares::NodeShares;
+use crate::shared::{Command, Shared, lock};
 use crate::worker::Worker;
 use crate::{Addresses, Config, datagrams, listeners, telemetry};
 use ironfield_core_edge::Stats;
@@ -9,45 +11,10 @@ use ironfield_protocol::{CellId, EdgeAddress};
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
-
-pub(crate) enum Command {
-    Drain(Vec<EdgeAddress>),
-    Stop,
-}
-
-/// What one thread shares with the handle.
-#[derive(Default)]
-pub(crate) struct Shared {
-    command: Mutex<Option<Command>>,
-    stats: Mutex<Stats>,
-    foreign_cells: Mutex<Vec<CellId>>,
-    longest_slice_us: AtomicU64,
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-impl Shared {
-    pub fn take_command(&self) -> Option<Command> {
-        lock(&self.command).take()
-    }
-
-    pub fn note_slice(&self, took: Duration) {
-        self.longest_slice_us.fetch_max(took.as_micros() as u64, Ordering::Relaxed);
-    }
-
-    pub fn report(&self, stats: Stats, foreign_cells: Vec<CellId>) {
-        let before = std::mem::replace(&mut *lock(&self.stats), stats);
-        let longest_slice = Duration::from_micros(self.longest_slice_us.swap(0, Ordering::Relaxed));
-        telemetry::publish(before, stats, longest_slice);
-        *lock(&self.foreign_cells) = foreign_cells;
-    }
-}
 
 /// Controls the running edge threads. Dropping it stops them, and closes every client's connection
 /// without a `Bye`.
@@ -76,6 +43,11 @@ pub fn start(mut config: Config) -> io::Result<Handle> {
     let connections_max =
         share.edge.clients_max * 7 / 3 + share.edge.unauthenticated_max + share.edge.lingering_max;
     let mut udp = datagrams::bind(&mut config, connections_max)?.into_iter();
+    let webtransport = config.listen.webtransport.as_mut().map(|address| {
+        let advertised = config.advertised_webtransport.clone();
+        ironfield_server_webtransport::start(address, advertised, config.threads, &config.faults)
+    });
+    let mut webtransport = webtransport.transpose()?.into_iter().flatten();
     let mut handle = Handle {
         addresses: config.listen,
         local_address,
@@ -92,7 +64,7 @@ pub fn start(mut config: Config) -> io::Result<Handle> {
             config.clone(),
             share.clone(),
             listeners,
-            udp.next(),
+            Scratch::new(udp.next(), webtransport.next()),
             passes.clone(),
             shared.clone(),
         )?;

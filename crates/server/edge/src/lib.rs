@@ -14,6 +14,7 @@ mod egress;
 mod handle;
 mod listeners;
 mod pass_shares;
+mod shared;
 mod sheddable;
 mod telemetry;
 mod transport;
@@ -22,8 +23,8 @@ mod upstream_ids;
 mod websocket;
 mod worker;
 
+pub use config::Addresses;
 pub use config::{Config, Tuning};
 pub use handle::{Handle, start};
 pub use ironfield_core_edge::NON_PLAYERS_STOP_AT_PERCENT;
 pub use ironfield_core_edge::Stats;
-pub use listeners::Addresses;

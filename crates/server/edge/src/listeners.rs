@@ -3,6 +3,7 @@
 
 use crate::Config;
 use crate::client_stream::ClientStream;
+use crate::config::Addresses;
 use crate::transport::Transport;
 use ironfield_protocol::Time;
 use ironfield_server_net::{Stream, Traffic, time_in_backlog};
@@ -15,14 +16,6 @@ use std::net::SocketAddr;
 /// megabytes for each client that has stopped reading.
 #[cfg(target_os = "linux")]
 const KERNEL_UNSENT_BYTES_MAX: u32 = 128 * 1024;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Addresses {
-    pub tcp: Option<SocketAddr>,
-    pub tls: Option<SocketAddr>,
-    pub websocket: Option<SocketAddr>,
-    pub udp: Option<SocketAddr>,
-}
 
 #[derive(Clone, Copy)]
 enum ListenerKind {
@@ -66,7 +59,7 @@ impl Listener {
 /// Returns each thread's listeners, and replaces any port 0 in `addresses` with the real one.
 pub fn bind(addresses: &mut Addresses, threads: usize) -> io::Result<Vec<Vec<Listener>>> {
     let mut listeners: Vec<Vec<Listener>> = (0..threads).map(|_| Vec::new()).collect();
-    let Addresses { tcp, tls, websocket, udp: _ } = addresses;
+    let Addresses { tcp, tls, websocket, .. } = addresses;
     for (address, kind) in
         [(tcp, ListenerKind::Tcp), (tls, ListenerKind::Tls), (websocket, ListenerKind::WebSocket)]
     {

@@ -4,7 +4,7 @@
 use crate::census::Census;
 use crate::jobs::Jobs;
 use crate::listings::Listings;
-use crate::log_thread::Order;
+use crate::log_thread::LogRequest;
 use crate::mailbox::{Caller, DiskError, Message};
 use crate::stats::Board;
 use crossbeam_channel::Receiver;
@@ -55,7 +55,7 @@ pub struct Network {
 /// The ends of the channels to the other threads.
 pub struct Helpers {
     pub inbox: Receiver<Message>,
-    pub log: Sender<Order>,
+    pub log: Sender<LogRequest>,
     pub jobs: Jobs,
     pub board: Board,
     pub on_disk_checked: OnDiskChecked,
@@ -167,7 +167,7 @@ impl Driver {
                 self.helpers.board.publish(self.core.stats(), self.time_on_surveys);
                 self.helpers.board.publish_given_up(self.core.given_up());
                 self.helpers.board.publish_recorded_hosts(self.core.recorded_hosts());
-                self.helpers.board.publish_admitted(self.core.is_admitted());
+                self.helpers.board.publish_enrolled(self.core.is_enrolled());
                 if let Some(are_stalled) = self.helpers.jobs.scan_reads.is_stalled() {
                     self.core.handle(now, Input::ScansStalled(are_stalled));
                 }
@@ -241,7 +241,7 @@ impl Driver {
         {
             self.knows_founding = true;
             self.membership.set_founding(founding);
-            self.order(Order::Own(self.membership.view().me().identity()));
+            self.ask_log(LogRequest::Own(self.membership.view().me().identity()));
         }
     }
 
@@ -362,10 +362,10 @@ impl Driver {
             Effect::Log { batch, bytes, summary, marker } => {
                 self.last_batch += 1;
                 assert_eq!(batch, self.last_batch, "the core numbers its batches from 1");
-                self.order(Order::Append { bytes, summary, marker });
+                self.ask_log(LogRequest::Append { bytes, summary, marker });
             }
-            Effect::Adopt(format) => self.order(Order::Adopt(format)),
-            Effect::Trim { before } => self.order(Order::Trim { before }),
+            Effect::Adopt(format) => self.ask_log(LogRequest::Adopt(format)),
+            Effect::Trim { before } => self.ask_log(LogRequest::Trim { before }),
             Effect::Job(job) => self.helpers.jobs.submit(job),
             Effect::Reply(id, reply) => {
                 // The caller may have given up.
@@ -374,7 +374,7 @@ impl Driver {
         }
     }
 
-    fn order(&self, order: Order) {
-        self.helpers.log.send(order).expect("the log's thread runs until its queue is dropped");
+    fn ask_log(&self, request: LogRequest) {
+        self.helpers.log.send(request).expect("the log's thread runs until its queue is dropped");
     }
 }

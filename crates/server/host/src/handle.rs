@@ -115,8 +115,8 @@ impl Handle {
     }
 
     /// Whether enough others have recorded this host that it may be given data.
-    pub fn is_admitted(&self) -> bool {
-        self.board.is_admitted()
+    pub fn is_enrolled(&self) -> bool {
+        self.board.is_enrolled()
     }
 
     /// The processor time that the replica thread has used, other than for listings and overviews.

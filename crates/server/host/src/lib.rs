@@ -11,6 +11,7 @@
 
 mod archive;
 mod census;
+mod config;
 mod disk_stalls;
 mod driver;
 mod handle;
@@ -21,15 +22,16 @@ mod mailbox;
 mod marker;
 mod monitor;
 mod priority;
+mod segment_ids;
 mod stats;
 
 pub use archive::{ArchiveJob, EvidenceJob, Question, Receipt};
+pub use config::{Config, Tuning};
 pub use handle::Handle;
 
 use ironfield_core_host::{Host, Marker, Restored};
 use ironfield_protocol::NodeId;
-use ironfield_server_membership::Membership;
-use ironfield_server_net::{Faults, Keys, LocalHost, clock};
+use ironfield_server_net::{Faults, LocalHost, clock};
 use ironfield_server_storage::wal::{Found, Wal};
 use ironfield_server_storage::{DataDir, Disk, OpenError, Switches};
 use marker::MarkerFile;
@@ -37,45 +39,6 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
-
-/// What [`start`] needs to run a host.
-pub struct Config {
-    /// The core's settings. Their seed is replaced by a random one, and their founding by the
-    /// membership's.
-    pub replica: ironfield_core_host::Config,
-    pub data: PathBuf,
-    /// Where peers and edges connect.
-    pub listener: std::net::TcpListener,
-    pub membership: Membership,
-    /// If keys are given, connections to peers and edges use mutual TLS.
-    pub keys: Option<Keys>,
-    pub faults: Faults,
-    pub tuning: Tuning,
-}
-
-/// The driver's settings that an operator may tune.
-#[derive(Clone, Debug)]
-pub struct Tuning {
-    /// The least time from the start of one sync of the log to the start of the next.
-    pub sync_batch: Duration,
-    /// With less free disk space than this, the host takes no new matches, and keeps the rest for
-    /// those that it has.
-    pub disk_reserve_bytes: u64,
-    /// Whether background jobs run at a lower priority and rate than live turns. Turn it off only
-    /// to measure the difference.
-    pub budgets: bool,
-}
-
-impl Default for Tuning {
-    fn default() -> Tuning {
-        Tuning {
-            sync_batch: Duration::from_millis(2),
-            disk_reserve_bytes: 256 << 20,
-            budgets: true,
-        }
-    }
-}
 
 /// The reason why a host could not start.
 #[derive(Debug, thiserror::Error)]
@@ -208,7 +171,7 @@ fn restore(dir: &DataDir) -> io::Result<(Restored, Wal)> {
         Found::Gap(_) => restored.gap(),
     })?;
     for id in dir.segments().take_stock()? {
-        restored.segment(jobs::in_core(id));
+        restored.segment(segment_ids::in_core(id));
     }
     Ok((restored, wal))
 }

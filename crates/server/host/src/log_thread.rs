@@ -23,7 +23,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
 /// A request from the replica thread to the log thread.
-pub enum Order {
+pub enum LogRequest {
     /// Save the next batch. Batches come in the order of their numbers, starting from 1.
     Append {
         bytes: Vec<u8>,
@@ -49,7 +49,7 @@ struct LogThread {
     /// start, while the log goes on counting.
     offset: u64,
     /// The queue is unbounded, because the core limits how much it has waiting for the disk.
-    orders: Receiver<Order>,
+    requests: Receiver<LogRequest>,
     unsaved: Vec<Vec<u8>>,
     /// The summaries of the batches in `unsaved`, one after another.
     summary: Vec<u8>,
@@ -73,10 +73,10 @@ pub fn spawn(
     sync_batch: Duration,
     mailbox: Mailbox,
     stalls: DiskStalls,
-) -> io::Result<(Sender<Order>, JoinHandle<()>)> {
+) -> io::Result<(Sender<LogRequest>, JoinHandle<()>)> {
     // The standard channel is used because crossbeam's spins and yields before it sleeps, which
     // wastes CPU here.
-    let (sender, orders) = mpsc::channel();
+    let (sender, requests) = mpsc::channel();
     let log = LogThread {
         offset: wal.next_batch() - 1,
         wal,
@@ -84,7 +84,7 @@ pub fn spawn(
         dir,
         unsaved_format: None,
         unsaved_owner: None,
-        orders,
+        requests,
         unsaved: Vec::new(),
         summary: Vec::new(),
         unsaved_marker: None,
@@ -105,15 +105,15 @@ impl LogThread {
         crate::priority::hasten();
         let mut not_before = Instant::now();
         loop {
-            match self.orders.recv_timeout(LOOK_EVERY) {
-                Ok(order) => self.take(order),
+            match self.requests.recv_timeout(LOOK_EVERY) {
+                Ok(request) => self.take(request),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return self.look_at_marker(),
             }
             thread::sleep(not_before.saturating_duration_since(Instant::now()));
             not_before = Instant::now() + sync_batch;
-            while let Ok(order) = self.orders.try_recv() {
-                self.take(order);
+            while let Ok(request) = self.requests.try_recv() {
+                self.take(request);
             }
             while let Err(error) = self.save() {
                 self.alarm.raise(error);
@@ -132,16 +132,16 @@ impl LogThread {
         }
     }
 
-    fn take(&mut self, order: Order) {
-        match order {
-            Order::Adopt(format) => self.unsaved_format = Some(format),
-            Order::Own(owner) => self.unsaved_owner = Some(owner),
-            Order::Append { bytes, summary, marker } => {
+    fn take(&mut self, request: LogRequest) {
+        match request {
+            LogRequest::Adopt(format) => self.unsaved_format = Some(format),
+            LogRequest::Own(owner) => self.unsaved_owner = Some(owner),
+            LogRequest::Append { bytes, summary, marker } => {
                 self.unsaved_marker = Some(marker);
                 self.unsaved.push(bytes);
                 self.summary.extend(summary);
             }
-            Order::Trim { before } => self.trim = Some(before),
+            LogRequest::Trim { before } => self.trim = Some(before),
         }
     }
 
@@ -183,13 +183,13 @@ impl LogThread {
         Ok(())
     }
 
-    /// Waits before the next attempt to save, taking orders meanwhile. Returns false if the host is
+    /// Waits before the next attempt to save, taking requests meanwhile. Returns false if the host is
     /// stopping.
     fn wait_to_retry(&mut self) -> bool {
         let until = Instant::now() + RETRY_AFTER;
         loop {
-            match self.orders.recv_timeout(until.saturating_duration_since(Instant::now())) {
-                Ok(order) => self.take(order),
+            match self.requests.recv_timeout(until.saturating_duration_since(Instant::now())) {
+                Ok(request) => self.take(request),
                 Err(error) => return error == RecvTimeoutError::Timeout,
             }
             if Instant::now() >= until {
@@ -217,20 +217,20 @@ mod tests {
         let mut wal = dir.recover().unwrap().replay(|_| {}).unwrap();
         wal.append(&[[0]]).unwrap();
         let (mailbox, inbox) = crate::mailbox::for_test();
-        let (orders, thread) =
+        let (requests, thread) =
             spawn(wal, None, dir.clone(), Duration::ZERO, mailbox, DiskStalls::default()).unwrap();
 
         full.store(true, Relaxed);
         let newest = ironfield_core_host::Stamp { run: 0, batch: 1 };
         let marker = Marker { newest, required: newest, by_founding: Vec::new() };
-        orders.send(Order::Append { bytes: vec![1], summary: Vec::new(), marker }).unwrap();
+        requests.send(LogRequest::Append { bytes: vec![1], summary: Vec::new(), marker }).unwrap();
         assert!(matches!(inbox.recv(), Ok(Message::Disk(DiskError::Log, true))));
         assert!(inbox.recv_timeout(3 * RETRY_AFTER).is_err());
         full.store(false, Relaxed);
         assert!(matches!(inbox.recv(), Ok(Message::Logged(1))));
         assert!(matches!(inbox.recv(), Ok(Message::Disk(DiskError::Log, false))));
 
-        drop(orders);
+        drop(requests);
         thread.join().unwrap();
         let mut saved = Vec::new();
         let read = dir.recover().unwrap().replay(|found| match found {
@@ -248,7 +248,7 @@ mod tests {
         let mut wal = dir.recover().unwrap().replay(|_| {}).unwrap();
         wal.append(&[[0]]).unwrap();
         let (mailbox, inbox) = crate::mailbox::for_test();
-        let (_orders, _thread) =
+        let (_requests, _thread) =
             spawn(wal, None, dir, Duration::ZERO, mailbox, DiskStalls::default()).unwrap();
 
         let (log, away) = (root.path().join("wal"), root.path().join("away"));

@@ -37,7 +37,7 @@ pub struct Board {
     group_sizes: Arc<Mutex<Vec<GroupSize>>>,
     given_up: Arc<Mutex<Vec<NodeId>>>,
     recorded_hosts: Arc<Mutex<Option<Vec<NodeId>>>>,
-    is_admitted: Arc<AtomicBool>,
+    is_enrolled: Arc<AtomicBool>,
     /// What the replica thread had used when it last published.
     processor_time: Arc<Mutex<Duration>>,
     levels: Arc<[(metrics::Gauge, Read)]>,
@@ -52,7 +52,7 @@ impl Board {
             group_sizes: Arc::default(),
             given_up: Arc::default(),
             recorded_hosts: Arc::default(),
-            is_admitted: Arc::default(),
+            is_enrolled: Arc::default(),
             processor_time: Arc::default(),
             levels: LEVELS.iter().map(|&(name, read)| (metrics::gauge!(name), read)).collect(),
             counts: COUNTS.iter().map(|&(name, read)| (metrics::counter!(name), read)).collect(),
@@ -96,12 +96,12 @@ impl Board {
         self.recorded_hosts.lock().expect("no holder panics").clone()
     }
 
-    pub fn publish_admitted(&self, is_admitted: bool) {
-        self.is_admitted.store(is_admitted, Relaxed);
+    pub fn publish_enrolled(&self, is_enrolled: bool) {
+        self.is_enrolled.store(is_enrolled, Relaxed);
     }
 
-    pub fn is_admitted(&self) -> bool {
-        self.is_admitted.load(Relaxed)
+    pub fn is_enrolled(&self) -> bool {
+        self.is_enrolled.load(Relaxed)
     }
 
     pub fn latest(&self) -> Stats {

@@ -1,7 +1,8 @@
 //! The copy of the view on disk. With it a node can restart while etcd is down, and still knows
 //! the members that joined after its flags were written.
 
-use crate::{CellRecord, Entry, Membership, View};
+use crate::shared::Membership;
+use ironfield_core_membership::{CellRecord, Entry, View};
 use ironfield_protocol::format::Stamped;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
@@ -68,7 +69,7 @@ impl Membership {
 impl Saved {
     fn of(view: &View) -> Saved {
         let others = view.entries().filter(|&entry| entry != view.me()).cloned().collect();
-        Saved { others, cells: view.records.values().cloned().collect() }
+        Saved { others, cells: view.records().cloned().collect() }
     }
 }
 

@@ -100,7 +100,7 @@ impl Etcd {
         method: &str,
         request: &impl Message,
     ) -> Result<(T, Replies)> {
-        let token = crate::lock(&self.token).clone();
+        let token = crate::sync::lock(&self.token).clone();
         let refusal = match self.attempt(method, request, token).await {
             Err(error) => error.downcast::<Refused>()?,
             answer => return answer,
@@ -115,7 +115,7 @@ impl Etcd {
         let login = self.attempt("Auth/Authenticate", credentials, None).await;
         let (Authenticated { token }, _) = login
             .with_context(|| format!("cannot log in as {} (after: {refusal})", credentials.name))?;
-        *crate::lock(&self.token) = Some(token.clone());
+        *crate::sync::lock(&self.token) = Some(token.clone());
         self.attempt(method, request, Some(token)).await
     }
 

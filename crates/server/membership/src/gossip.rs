@@ -1,30 +1,19 @@
-//! The gossip that the nodes of one cell exchange over their APIs.
-//!
-//! A gossip message carries the sender's [`Status`], its [`Load`] and a digest of
-//! its view. If the receiver's digest differs, the reply carries all of the receiver's entries,
-//! and its records of cells, so a node that does not hear from etcd knows them too.
-//! Every node does this with every host, so the views of a cell converge soon after any change.
+//! Carries [gossip](ironfield_core_membership::gossip) over the nodes' APIs.
 
-use crate::{CellRecord, Entry, Load, Membership, Status, View};
+pub use ironfield_core_membership::gossip::{Gossip, GossipReply};
+
+use crate::shared::Membership;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use ironfield_protocol::format::Format;
+use ironfield_core_membership::gossip::{Schedule, targets};
+use ironfield_core_membership::{Load, Status, View};
 use ironfield_protocol::{Identity, NodeId, NodeInfo};
-use serde::{Deserialize, Serialize};
-use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// How often a node checks whether it has something new to say.
 const TICK: Duration = Duration::from_millis(200);
-
-/// How often a node sends a gossip message although nothing has changed.
-const INTERVAL: Duration = Duration::from_secs(5);
-
-/// The interval for a peer that did not answer the last one, and for a host that has yet to hear
-/// of a change of load. A busy node's load changes all the time, so that is not sent at once.
-const SHORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How long a node that leaves waits for the hosts to hear of it. They tell each other too.
 const LEAVE_WITHIN: Duration = Duration::from_secs(1);
@@ -40,46 +29,13 @@ pub trait LocalNode: Sync {
     fn load(&self) -> Load;
 
     /// Has the node at `url` call [`Membership::on_gossip`], and returns the reply. Like any call,
-    /// it fails unless that node is `meant` and the two admit each other.
+    /// it fails unless that node is `meant` and the two accept each other.
     fn send(
         &self,
         url: &str,
         meant: Identity,
         gossip: &Gossip,
     ) -> impl Future<Output = Result<GossipReply, Self::Error>> + Send;
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Gossip {
-    from: NodeInfo,
-    digest: [u8; 32],
-    status: Status,
-    /// The receiver did not answer at its advertised address, so this went to its configured one.
-    is_diverted: bool,
-    load: Option<Load>,
-}
-
-impl Gossip {
-    /// Whether this says something that peers should hear at once, which `earlier` did not.
-    fn is_urgent_after(&self, earlier: &Gossip) -> bool {
-        // The digest covers the sender's own entry.
-        let urgent_parts = |it: &Gossip| (it.digest, it.status);
-        urgent_parts(self) != urgent_parts(earlier)
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct GossipReply {
-    id: NodeId,
-    /// A gateway learns from this that its cell has moved to a newer format.
-    format_in_use: Format,
-    status: Status,
-    /// This and `cells` are empty if the two views agree.
-    entries: Vec<Entry>,
-    cells: Vec<CellRecord>,
-    load: Option<Load>,
-    /// If the caller is a gateway, the gateways that serve. It has no other way to know.
-    serving_gateways: Vec<NodeId>,
 }
 
 /// The outcome of [`Membership::introduce`].
@@ -94,25 +50,17 @@ pub enum Introduction {
 impl Membership {
     /// Sends each peer a message now and then, and at once when there is a change. Never returns.
     pub async fn keep_gossiping(&self, node: &impl LocalNode) {
-        let mut sent: HashMap<NodeId, (Instant, Gossip)> = HashMap::new();
-        let (mut exchanges, mut awaited) = (FuturesUnordered::new(), HashSet::new());
+        let (mut schedule, mut exchanges) = (Schedule::default(), FuturesUnordered::new());
         let mut tick = tokio::time::interval(TICK);
         tick.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             tokio::select! {
-                Some(id) = exchanges.next() => { awaited.remove(&id); continue }
+                Some(id) = exchanges.next() => { schedule.end(id); continue }
                 _ = tick.tick() => {}
             }
-            let gossip = self.gossip(node);
-            for peer in self.gossip_targets() {
-                let is_due = sent.get(&peer.id).is_none_or(|(at, said)| {
-                    let needs_load = peer.peer_address.is_some() && said.load != gossip.load;
-                    let is_soon = needs_load || self.liveness().suspects(&peer);
-                    let interval = if is_soon { SHORT_INTERVAL } else { INTERVAL };
-                    at.elapsed() > interval || gossip.is_urgent_after(said)
-                });
-                if is_due && awaited.insert(peer.id) {
-                    sent.insert(peer.id, (Instant::now(), gossip.clone()));
+            let (gossip, now) = (self.gossip(node), self.0.statuses.now());
+            for peer in targets(&self.view()) {
+                if schedule.begin(now, &peer, self.liveness().suspects(&peer), &gossip) {
                     exchanges.push(self.exchange(node, peer, gossip.clone()));
                 }
             }
@@ -122,17 +70,21 @@ impl Membership {
     /// Removes this node from its cell, and tells the hosts. Each call carries its sender's entry.
     pub async fn leave(&self, node: &impl LocalNode) {
         self.update(View::leave);
-        let hosts = self.gossip_targets().into_iter();
+        let hosts = targets(&self.view()).into_iter();
         let told = join_all(hosts.map(|host| self.exchange(node, host, self.gossip(node))));
         tokio::time::timeout(LEAVE_WITHIN, told).await.ok();
     }
 
-    /// Answers a peer's gossip message. Admitting the caller has already merged its own entry.
+    /// Answers a peer's gossip message. Vetting the caller has already merged its own entry.
     pub fn on_gossip(&self, node: &impl LocalNode, gossip: Gossip) -> GossipReply {
-        self.liveness().on_gossip(&gossip.from, gossip.status, gossip.load);
-        if !gossip.is_diverted {
-            self.liveness().on_called(gossip.from.id);
-        }
+        let (entries, cells) = gossip.news_in(&self.view());
+        self.0.statuses.with(|statuses, now| {
+            statuses.on_gossip(now, gossip.from.id, gossip.status, gossip.load);
+            if !gossip.is_diverted {
+                statuses.on_called(gossip.from.id);
+            }
+        });
+        self.liveness().on_call(gossip.from.api.as_deref().unwrap_or_default(), true);
         let members = if gossip.from.peer_address.is_none() {
             self.members(node.status())
         } else {
@@ -141,15 +93,13 @@ impl Membership {
         let gateways = members.iter().filter(|it| it.info.peer_address.is_none());
         let serving_gateways =
             gateways.filter(|it| it.status.serving).map(|it| it.info.id).collect();
-        let view = self.view();
-        let agrees = view.digest() == gossip.digest;
         GossipReply {
             id: self.me().id,
             format_in_use: self.versions().in_use(),
             status: node.status(),
             load: Some(node.load()),
-            entries: if agrees { Vec::new() } else { view.entries().cloned().collect() },
-            cells: view.records.values().filter(|_| !agrees).cloned().collect(),
+            entries,
+            cells,
             serving_gateways,
         }
     }
@@ -159,7 +109,7 @@ impl Membership {
         let view = self.view();
         let hosts = view.hosts(self.me().cell).into_iter().map(|host| host.id);
         let (running, others): (Vec<_>, Vec<_>) = hosts.partition(|&host| view.is_connected(host));
-        self.liveness().lacks_calls(&running, &others)
+        self.0.statuses.with(|statuses, now| statuses.lacks_calls(now, &running, &others))
     }
 
     /// Makes the node at `url` a member, if it belongs to this cell, and tells it of this node.
@@ -179,24 +129,12 @@ impl Membership {
     }
 
     pub(crate) fn gossip(&self, node: &impl LocalNode) -> Gossip {
-        let view = self.view();
-
-        let (status, load) = (node.status(), Some(node.load()));
-        Gossip { from: self.me().clone(), digest: view.digest(), status, is_diverted: false, load }
-    }
-
-    /// A host sends to every member. A gateway sends only to hosts, as it never calls a gateway.
-    fn gossip_targets(&self) -> Vec<NodeInfo> {
-        let (view, me) = (self.view(), self.me());
-        let mut peers =
-            if me.peer_address.is_some() { view.members() } else { view.hosts(me.cell) };
-        peers.retain(|peer| peer.id != me.id);
-        peers
+        Gossip::new(&self.view(), node.status(), node.load())
     }
 
     /// Sends one gossip message, takes in the reply, and returns the peer's id.
     async fn exchange(&self, node: &impl LocalNode, peer: NodeInfo, gossip: Gossip) -> NodeId {
-        let (sent_at, mut serving_gateways) = (Instant::now(), Vec::new());
+        let (sent_at, mut serving_gateways) = (self.0.statuses.now(), Vec::new());
         let said = match self.send_to(node, &peer, &gossip).await {
             Ok(reply) => {
                 self.update(|view| view.merge_all(reply.entries) | view.merge_records(reply.cells));
@@ -205,14 +143,16 @@ impl Membership {
                 Some((reply.status, reply.load))
             }
             Err(error) => {
-                if self.liveness().is_first_failure(peer.id) {
+                if self.0.statuses.with(|statuses, _| statuses.is_first_failure(peer.id)) {
                     tracing::info!(peer = %peer.id, %error, "a peer's API does not answer");
                 }
                 None
             }
         };
-        self.liveness().on_reply(peer.id, sent_at, said);
-        self.liveness().on_hearsay(peer.id, serving_gateways);
+        self.0.statuses.with(|statuses, _| {
+            statuses.on_reply(peer.id, sent_at, said);
+            statuses.on_hearsay(peer.id, serving_gateways);
+        });
         peer.id
     }
 

@@ -1,225 +1,41 @@
-//! Which nodes have been answering this one, and what they last said about themselves.
-//!
-//! This only guides which node to try first and where to send clients. Nothing that is saved
-//! depends on it, so being out of date costs time and no more.
+//! The outcomes of this node's calls, shared by its threads.
 
-use crate::{Load, lock};
-use ironfield_protocol::{NodeId, NodeInfo};
-use serde::{Deserialize, Serialize};
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use crate::sync::Timed;
+use ironfield_core_membership::Calls;
+use ironfield_protocol::NodeInfo;
+use std::time::Duration;
 
-/// How long an address is suspected after a call to it has failed, unless another succeeds.
-const SUSPECT_FOR: Duration = Duration::from_secs(10);
-
-/// How long such an address is tried after the others. A request has time for only a few dead hosts, so
-/// the next must not begin with the same ones, however much later it comes.
-const TRIED_LAST_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
-
-/// For this long after an answer, the network will not hold up a first packet to the same place.
-const PATH_WARM_FOR: Duration = Duration::from_secs(15);
-
-/// A running host that has not called for this long cannot reach this node's API.
-/// It is longer than the interval between gossip messages.
-const CALLS_WITHIN: Duration = Duration::from_secs(8);
-
-/// What a node says about itself in each gossip message.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Status {
-    /// Whether it takes clients: it answers, it reaches its cell's hosts, and it is not draining.
-    pub serving: bool,
-    /// Clients are shared out between a cell's edges in proportion to this.
-    pub edge_threads: usize,
-}
-
-/// A host or a gateway, with its latest status.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Member {
-    pub info: NodeInfo,
-    pub status: Status,
-}
-
-/// The outcomes of this node's latest calls to other nodes.
+/// [`Calls`] at the present time.
 #[derive(Default)]
-pub struct Liveness {
-    /// The key is an API's URL, because nodes of other cells are known only by that.
-    failed_at: Mutex<HashMap<String, Instant>>,
-    /// When each last answered, and its quickest answer since the path became warm.
-    answers: Mutex<HashMap<String, (Instant, Duration)>>,
-    statuses: Mutex<HashMap<NodeId, Heard>>,
-}
-
-#[derive(Default)]
-struct Heard {
-    status: Status,
-    load: Option<Arc<Load>>,
-    /// The gateways that it said serve, if it is a host and has answered this gateway's last message.
-    serving_gateways: Vec<NodeId>,
-    /// When the node's own latest gossip message arrived.
-    gossip_at: Option<Instant>,
-    /// Since when it has been seen to run, and has not called this node's advertised address.
-    call_awaited_since: Option<Instant>,
-}
+pub struct Liveness(Timed<Calls>);
 
 impl Liveness {
-    /// Records whether a call to the API at `url` got an answer.
     pub fn on_call(&self, url: &str, answered: bool) {
-        let mut failed_at = lock(&self.failed_at);
-        if answered {
-            failed_at.remove(url);
-        } else {
-            failed_at.retain(|_, at| at.elapsed() < TRIED_LAST_FOR);
-            failed_at.insert(url.into(), Instant::now());
-        }
-    }
-
-    /// Whether the latest call to `url` failed, and was recent.
-    pub fn suspects_url(&self, url: &str) -> bool {
-        lock(&self.failed_at).get(url).is_some_and(|at| at.elapsed() < SUSPECT_FOR)
+        self.0.with(|calls, now| calls.on_call(now, url, answered));
     }
 
     pub fn on_answer_after(&self, url: &str, took: Duration) {
-        let mut answers = lock(&self.answers);
-        match answers.get_mut(url).filter(|(at, _)| at.elapsed() < PATH_WARM_FOR) {
-            Some(known) => *known = (Instant::now(), took.min(known.1)),
-            None => {
-                answers.retain(|_, (at, _)| at.elapsed() < PATH_WARM_FOR);
-                answers.insert(url.into(), (Instant::now(), took));
-            }
-        }
+        self.0.with(|calls, now| calls.on_answer_after(now, url, took));
     }
 
-    /// An upper bound on the round trip to one cell's `urls`, if any of them has just answered.
-    pub fn round_trip(&self, urls: &[String]) -> Option<Duration> {
-        let answers = lock(&self.answers);
-        let known = urls.iter().filter_map(|url| answers.get(url));
-        known.filter(|(at, _)| at.elapsed() < PATH_WARM_FOR).map(|&(_, took)| took).min()
+    pub fn suspects_url(&self, url: &str) -> bool {
+        self.0.with(|calls, now| calls.suspects(now, url))
     }
 
-    /// Whether the latest call to each of `urls` failed, however long ago.
-    pub fn have_all_failed(&self, urls: &[String]) -> bool {
-        let failed_at = lock(&self.failed_at);
-        !urls.is_empty() && urls.iter().all(|url| failed_at.contains_key(url))
-    }
-
-    /// Moves the URLs whose latest call failed to the end, and the latest to fail to the very end.
-    pub fn put_failed_last(&self, urls: &mut [String]) {
-        let failed_at = lock(&self.failed_at);
-        urls.sort_by_key(|url| failed_at.get(url).copied());
-    }
-
-    /// Like [`Liveness::suspects_url`], for a node's advertised API.
+    /// The same for a node's advertised API.
     pub fn suspects(&self, node: &NodeInfo) -> bool {
         node.api.as_deref().is_none_or(|url| self.suspects_url(url))
     }
 
-    /// What `node` last said, except that a suspected node is not serving.
-    pub(crate) fn status(&self, node: &NodeInfo) -> Status {
-        let said = lock(&self.statuses).get(&node.id).map(|heard| heard.status).unwrap_or_default();
-        Status { serving: said.serving && !self.suspects(node), ..said }
+    pub fn round_trip(&self, urls: &[String]) -> Option<Duration> {
+        self.0.with(|calls, now| calls.round_trip(now, urls))
     }
 
-    pub(crate) fn on_hearsay(&self, host: NodeId, serving_gateways: Vec<NodeId>) {
-        lock(&self.statuses).entry(host).or_default().serving_gateways = serving_gateways;
+    pub fn have_all_failed(&self, urls: &[String]) -> bool {
+        self.0.with(|calls, _| calls.have_all_failed(urls))
     }
 
-    /// The status of another gateway, which serves if any of `hosts` says so.
-    pub(crate) fn hearsay(&self, hosts: &[NodeInfo], gateway: NodeId) -> Status {
-        let statuses = lock(&self.statuses);
-        let mut heard = hosts.iter().filter_map(|host| statuses.get(&host.id));
-        Status {
-            serving: heard.any(|it| it.serving_gateways.contains(&gateway)),
-            ..Status::default()
-        }
-    }
-
-    pub(crate) fn load(&self, node: NodeId) -> Option<Arc<Load>> {
-        lock(&self.statuses).get(&node)?.load.clone()
-    }
-
-    /// Whether a failure to reach `node` is worth a line in the log, because it is a new one.
-    pub(crate) fn is_first_failure(&self, node: NodeId) -> bool {
-        lock(&self.statuses).get(&node).is_none_or(|heard| heard.status.serving)
-    }
-
-    pub(crate) fn on_gossip(&self, from: &NodeInfo, status: Status, load: Option<Load>) {
-        let mut statuses = lock(&self.statuses);
-        let heard = statuses.entry(from.id).or_default();
-        (heard.status, heard.load) = (status, load.map(Arc::new));
-        heard.gossip_at = Some(Instant::now());
-        drop(statuses);
-        self.on_call(from.api.as_deref().unwrap_or_default(), true);
-    }
-
-    /// Records that `from` has reached this node at its advertised address.
-    pub(crate) fn on_called(&self, from: NodeId) {
-        lock(&self.statuses).entry(from).or_default().call_awaited_since = None;
-    }
-
-    /// Whether most of the `running` hosts have not called for too long. `others` are the rest, from
-    /// which no call is expected. It must be asked regularly.
-    pub(crate) fn lacks_calls(&self, running: &[NodeId], others: &[NodeId]) -> bool {
-        others.iter().for_each(|&host| self.on_called(host));
-        let mut statuses = lock(&self.statuses);
-        let is_overdue = |host: &&NodeId| {
-            let since = &mut statuses.entry(**host).or_default().call_awaited_since;
-            since.get_or_insert_with(Instant::now).elapsed() > CALLS_WITHIN
-        };
-        2 * running.iter().filter(is_overdue).count() > running.len()
-    }
-
-    /// Records the reply to a gossip message that was sent at `sent_at`, or `None` if there was
-    /// none.
-    ///
-    /// A reply and the peer's own message travel on different connections, so an older reply can
-    /// arrive after a newer message. The peer's own message is believed then. If it is in fact the
-    /// older one, no harm is done, because the peer sends another whenever its status changes.
-    pub(crate) fn on_reply(
-        &self,
-        from: NodeId,
-        sent_at: Instant,
-        reply: Option<(Status, Option<Load>)>,
-    ) {
-        let mut statuses = lock(&self.statuses);
-        let heard = statuses.entry(from).or_default();
-        if heard.gossip_at.is_some_and(|at| at >= sent_at) {
-            return;
-        }
-        let (status, load) = reply.unwrap_or_else(|| {
-            let idle = heard.load.as_ref().map(|it| Load { limits: it.limits, ..Load::default() });
-            (Status { serving: false, ..heard.status }, idle)
-        });
-        (heard.status, heard.load) = (status, load.map(Arc::new));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn hosts_that_failed_are_tried_last_even_when_they_are_no_longer_suspected() {
-        let liveness = Liveness::default();
-        lock(&liveness.failed_at).insert("b".into(), Instant::now() - SUSPECT_FOR);
-        liveness.on_call("a", false);
-        let mut urls = ["a", "b", "c", "d"].map(String::from);
-        liveness.put_failed_last(&mut urls);
-        assert_eq!(urls, ["c", "d", "b", "a"]);
-    }
-
-    #[test]
-    fn a_reply_that_was_overtaken_by_gossip_does_not_undo_it() {
-        let peer = NodeInfo { id: NodeId(2), api: Some("http://b".into()), ..NodeInfo::default() };
-        let (starting, serving) =
-            (Status::default(), Status { serving: true, ..Status::default() });
-        for late_reply in [Some((starting, None)), None] {
-            let (liveness, sent_at) = (Liveness::default(), Instant::now());
-            liveness.on_gossip(&peer, serving, None);
-            liveness.on_reply(peer.id, sent_at, late_reply.clone());
-            assert!(liveness.status(&peer).serving);
-            liveness.on_reply(peer.id, Instant::now() + Duration::from_secs(1), late_reply);
-            assert!(!liveness.status(&peer).serving);
-        }
+    pub fn put_failed_last(&self, urls: &mut [String]) {
+        self.0.with(|calls, _| calls.put_failed_last(urls));
     }
 }

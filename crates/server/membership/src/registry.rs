@@ -9,19 +9,18 @@
 //! write back the records that they know. A record that the cluster has not signed counts as
 //! lacking. There are no leases, so a cluster that does not change writes nothing to etcd.
 
-mod published;
+mod reader;
 
 use crate::etcd::Etcd;
+use crate::shared::Membership;
 use crate::signed::Secrets;
-use crate::{CellRecord, Membership, Ousted, View};
 use anyhow::{Context, Result, ensure};
+use ironfield_core_membership::CellRecord;
+use ironfield_protocol::CellId;
 use ironfield_protocol::format::Format;
-use ironfield_protocol::{CellId, NodeId};
-use published::Published;
+use reader::{CELLS, Reader, cell_key, node_key, nodes_prefix};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-
-const CELLS: &str = "/ironfield/cells/";
 
 const RETRY_MIN: Duration = Duration::from_millis(250);
 const RETRY_MAX: Duration = Duration::from_secs(2);
@@ -34,27 +33,12 @@ const OUTAGE_MIN: Duration = Duration::from_secs(2);
 /// How long other cells may take to write themselves back: a request that times out, a pause, and a turn.
 const WRITE_BACK_TIME: Duration = Duration::from_secs(10);
 
-/// Hosts take turns to publish, in order of id, so that one write usually does for the whole cell.
-const PUBLISH_STAGGER: Duration = Duration::from_millis(400);
-
 /// How often the secrets are looked at. When they have changed, everything is read again.
 const SECRETS_CHECK_EVERY: Duration = Duration::from_millis(250);
 
 /// The pause after reading a record that is not signed. Its writer may be a node with other keys,
 /// which will in turn overwrite what this one writes.
 const PAUSE_AFTER_IGNORING: Duration = Duration::from_millis(400);
-
-fn nodes_prefix(cell: CellId) -> String {
-    format!("/ironfield/nodes/{cell}/")
-}
-
-fn node_key(cell: CellId, node: NodeId) -> String {
-    format!("{}{node}", nodes_prefix(cell))
-}
-
-fn cell_key(cell: CellId) -> String {
-    format!("{CELLS}{cell}")
-}
 
 /// This node's link to etcd, if it has one.
 #[derive(Clone)]
@@ -68,7 +52,7 @@ pub struct Registry {
 pub struct Draft<'a> {
     registry: &'a Registry,
     etcd: &'a Etcd,
-    published: Published,
+    reader: Reader,
     pub record: CellRecord,
 }
 
@@ -76,7 +60,7 @@ impl Draft<'_> {
     /// Writes the record as its next version. It fails if anybody else has written one meanwhile.
     pub async fn save(&mut self) -> Result<()> {
         self.record.version = self.record.version.saturating_add(1);
-        let written = self.registry.write(self.etcd, &mut self.published, self.record.clone());
+        let written = self.registry.write(self.etcd, &mut self.reader, self.record.clone());
         ensure!(written.await?, "the cell's record has just changed; give the command again");
         Ok(())
     }
@@ -101,13 +85,13 @@ impl Registry {
     /// of a retirement must know the cells that were listed before it.
     pub async fn draft(&self, cell: CellId) -> Result<Draft<'_>> {
         let etcd = self.etcd.as_ref().context("this host has no `--etcd`")?;
-        let mut published = Published::new((self.secrets)());
-        published.take_cells(&self.membership, etcd.get_all(CELLS).await?)?;
+        let mut reader = Reader::new((self.secrets)());
+        reader.take_cells(&self.membership, etcd.get_all(CELLS).await?)?;
         let record = self.membership.view().record(cell).cloned();
         let record = record.with_context(|| format!("cell {cell} has not been published"))?;
-        let there = published.record(cell).map(|it| it.record.identity);
+        let there = reader.published.record(cell).map(|it| it.record.identity);
         ensure!(there.is_none_or(|it| it == record.identity), "it lists another cell {cell}");
-        Ok(Draft { registry: self, etcd, published, record })
+        Ok(Draft { registry: self, etcd, reader, record })
     }
 
     async fn follow_for_ever(self, etcd: Etcd) {
@@ -145,51 +129,43 @@ impl Registry {
         pause: &mut Duration,
     ) -> Result<()> {
         let (membership, cell) = (&self.membership, self.membership.me().cell);
-        let (mut published, mut local) = (Published::new((self.secrets)()), membership.subscribe());
+        let (mut reader, mut local) = (Reader::new((self.secrets)()), membership.subscribe());
         let (nodes, mut node_watch) = etcd.watch(&nodes_prefix(cell)).await?;
         let (cells, mut cell_watch) = etcd.watch(CELLS).await?;
-        published.take_cells(membership, cells)?;
+        reader.take_cells(membership, cells)?;
         // After an outage or a change of keys, an etcd that lists no cell does not show that this is the first.
         let is_first = !membership.view().knows_cells();
-        if is_first && (began.elapsed() > OUTAGE_MIN || published.ignored > 0) {
+        if is_first && (began.elapsed() > OUTAGE_MIN || reader.ignored > 0) {
             tracing::info!("etcd lists no cell; waiting for other cells to write themselves back");
             // Records come back one at a time, and any of them may show that this cell's number is taken.
             let until = tokio::time::Instant::now() + WRITE_BACK_TIME;
             while let Ok(changes) = tokio::time::timeout_at(until, cell_watch.next()).await {
-                published.take_cells(membership, changes?)?;
+                reader.take_cells(membership, changes?)?;
             }
         }
-        published.take_nodes(membership, nodes)?;
-        // A node may not start under a number that is taken. One that is running only reports it,
-        // since the record in etcd may be the mistake, and matches do not depend on etcd.
-        membership.update(|view| {
-            let is_first_read = std::mem::take(&mut view.awaits_registry);
-            let must_stop = is_first_read && published.forbids_start(view);
-            if let Some(conflict) = published.conflict(view).filter(|_| must_stop) {
-                view.oust(Ousted::NumberTaken(conflict));
-            }
-            is_first_read
-        });
+        reader.take_nodes(membership, nodes)?;
+        membership.update(|view| reader.published.finish_reading(view));
         let mut publish_at = None;
         loop {
-            if let records @ 1.. = std::mem::take(&mut published.ignored) {
+            if let records @ 1.. = std::mem::take(&mut reader.ignored) {
                 tracing::warn!(records, "ignoring records in etcd that no accepted key has signed");
                 tokio::time::sleep(PAUSE_AFTER_IGNORING).await;
             }
-            let conflict = published.conflict(&membership.view());
-            membership.update(|view| {
-                std::mem::replace(&mut view.registry_conflict, conflict.clone()) != conflict
-            });
+            let conflict = reader.published.conflict(&membership.view());
+            membership.update(|view| view.set_registry_conflict(conflict.clone()));
             let view = local.borrow_and_update().clone();
-            let may_write = conflict.is_none() && view.ousted.is_none();
-            if let Some(entry) = published.missing_entry(&view).filter(|_| may_write) {
+            let may_write = conflict.is_none() && view.ousted().is_none();
+            if let Some(entry) = reader.published.missing_entry(&view).filter(|_| may_write) {
                 let key = node_key(cell, entry.info.id);
-                etcd.put(&key, &published.secrets.sign(&key, &entry)?).await?;
-                published.note_written(entry);
+                etcd.put(&key, &reader.secrets.sign(&key, &entry)?).await?;
+                reader.published.note_written(entry);
             }
             let keeps_tombstones = membership.versions().in_use() == Format::FIRST;
-            for id in
-                published.take_removed(&view, keeps_tombstones).into_iter().filter(|_| may_write)
+            for id in reader
+                .published
+                .take_removed(&view, keeps_tombstones)
+                .into_iter()
+                .filter(|_| may_write)
             {
                 etcd.delete(&node_key(cell, id)).await?;
             }
@@ -197,17 +173,18 @@ impl Registry {
             if std::mem::replace(pause, RETRY_MIN) != RETRY_MIN {
                 self.note_error(None);
             }
-            let due = published.missing_record(&view).zip(turn_to_publish(&view));
+            let due = reader.published.missing_record(&view, &mut fastrand::Rng::new());
+            let due = due.zip(view.turn_to_publish());
             let (due, now) = (due.filter(|_| may_write), tokio::time::Instant::now());
             publish_at = due.as_ref().map(|(_, wait)| publish_at.unwrap_or(now + *wait));
             tokio::select! {
                 biased;
-                () = self.until_secrets_differ(&published.secrets) => return Ok(()),
-                changes = cell_watch.next() => published.take_cells(membership, changes?)?,
-                changes = node_watch.next() => published.take_nodes(membership, changes?)?,
+                () = self.until_secrets_differ(&reader.secrets) => return Ok(()),
+                changes = cell_watch.next() => reader.take_cells(membership, changes?)?,
+                changes = node_watch.next() => reader.take_nodes(membership, changes?)?,
                 _ = local.changed() => {}
                 () = tokio::time::sleep_until(publish_at.unwrap_or(now)), if due.is_some() => {
-                    if let Some((record, _)) = due && !self.write(etcd, &mut published, record).await? {
+                    if let Some((record, _)) = due && !self.write(etcd, &mut reader, record).await? {
                         publish_at = None;
                     }
                 }
@@ -222,27 +199,15 @@ impl Registry {
     }
 
     /// Writes `record` unless etcd's has changed meanwhile, and returns whether it did. So of two
-    /// cells with one number only one is ever published, and no retirement is overwritten.
-    async fn write(
-        &self,
-        etcd: &Etcd,
-        published: &mut Published,
-        record: CellRecord,
-    ) -> Result<bool> {
+    /// cells with one number only one is ever reader, and no retirement is overwritten.
+    async fn write(&self, etcd: &Etcd, reader: &mut Reader, record: CellRecord) -> Result<bool> {
         let cell = record.identity.cell;
-        let json = published.secrets.sign(&cell_key(cell), &record)?;
-        if !etcd.compare_and_put(cell_key(cell), published.revision(cell), json).await? {
+        let json = reader.secrets.sign(&cell_key(cell), &record)?;
+        if !etcd.compare_and_put(cell_key(cell), reader.published.revision(cell), json).await? {
             return Ok(false);
         }
         // Whoever knows a record must know all earlier ones, and the watch may be behind. Otherwise two cells
         // could each take itself for the only one of its region.
-        published.take_cells(&self.membership, etcd.get_all(CELLS).await?).map(|()| true)
+        reader.take_cells(&self.membership, etcd.get_all(CELLS).await?).map(|()| true)
     }
-}
-
-/// How long this node waits in case another host publishes first. A gateway never publishes.
-fn turn_to_publish(view: &View) -> Option<Duration> {
-    let me = &view.me().info;
-    let rank = view.hosts(me.cell).iter().position(|host| host.id == me.id)?;
-    Some(PUBLISH_STAGGER * (rank as u32 + 1))
 }

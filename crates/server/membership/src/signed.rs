@@ -4,6 +4,7 @@
 //! rotation read each other's records. A tag covers the record's key too, so it cannot be moved. An
 //! old record can be put back, and then loses to the newer one by its version.
 
+use ironfield_core_membership::Genuine;
 use ironfield_protocol::format::Stamped;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -30,13 +31,6 @@ impl Signed {
     fn tag(&self, secret: &[u8; 32], key: &str) -> blake3::Hash {
         blake3::keyed_hash(secret, format!("{key}\0{}", self.stamped()).as_bytes())
     }
-}
-
-/// A record that a node of this cluster has written.
-pub(crate) struct Genuine<T> {
-    pub record: T,
-    /// Whether the secret in use has signed it, so that it will still be good after `retire`.
-    pub will_last: bool,
 }
 
 impl Secrets {

@@ -22,15 +22,16 @@ pub use descriptors::Descriptors;
 pub use faults::{Faults, SLOW_SYNC, Traffic};
 pub use keys::{Keys, KeysError, Trust};
 pub use lookup::Lookup;
-pub use peers::{
-    ConnectionId, LocalHost, LocalListener, PEER_FRAME_MAX, PeerConfig, PeerConnections, PeerEvent,
-    Purpose,
-};
+pub use peers::interface::{ConnectionId, PeerConfig, PeerEvent, Purpose};
+pub use peers::{LocalHost, LocalListener, PEER_FRAME_MAX, PeerConnections};
 pub use polling::wait_for_events;
 pub use shares::{Share, Shares};
 pub use stream::{Stream, listen, round_trip, time_in_backlog};
 pub use timer::Timer;
-pub use udp::{BATCH as UDP_BATCH, Sender as UdpSender, Steering, UdpSocket};
+pub use udp::{
+    BATCH as UDP_BATCH, Sender as UdpSender, Steering, UdpSocket, bind_shared as bind_shared_udp,
+};
+pub use wire_bytes::of_datagram as datagram_wire_bytes;
 
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Mutex, MutexGuard, PoisonError};

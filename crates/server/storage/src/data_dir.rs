@@ -1,28 +1,16 @@
 //! A host's data directory. Only one process may use it at a time, and it always belongs to the
 //! same host.
 
+use crate::opening::{OpenError, read_if_there};
 use crate::segment::Segments;
 use crate::wal::Recovery;
 use crate::{Disk, format_file, owner};
-use ironfield_protocol::format::{Format, Unreadable};
-use ironfield_protocol::{Identity, Mismatch, NodeId};
+use ironfield_protocol::format::Format;
+use ironfield_protocol::{Identity, NodeId};
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-
-/// The reason why a data directory cannot be opened.
-#[derive(Debug, thiserror::Error)]
-pub enum OpenError {
-    #[error("the data directory {0} is in use by another process")]
-    InUse(PathBuf),
-    #[error("the data directory {0} belongs to {1}")]
-    OtherOwner(PathBuf, Mismatch),
-    #[error(transparent)]
-    Unreadable(#[from] Unreadable),
-    #[error("cannot use the data directory {0}: {1}")]
-    Io(PathBuf, io::Error),
-}
 
 /// An open data directory. It holds the directory's lock until it is dropped.
 pub struct DataDir {
@@ -111,12 +99,5 @@ impl DataDir {
     /// Reads a file that [`save`](Self::save) wrote, or returns `None` if there is none.
     pub fn load(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         read_if_there(&self.root.join(name))
-    }
-}
-
-pub(crate) fn read_if_there(path: &Path) -> io::Result<Option<Vec<u8>>> {
-    match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        other => other.map(Some),
     }
 }

@@ -4,7 +4,7 @@
 //! a newer log's layout for damage would go on to repair it away.
 
 use crate::OpenError;
-use crate::data_dir::read_if_there;
+use crate::opening::read_if_there;
 use ironfield_protocol::format::{Format, FormatError};
 use std::path::Path;
 use std::{fs, io};

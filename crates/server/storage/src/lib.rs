@@ -13,12 +13,14 @@ mod blob;
 mod data_dir;
 mod disk;
 mod format_file;
+mod opening;
 mod owner;
 pub mod segment;
 pub mod wal;
 
 pub use blob::{Blob, BlobReader, BlobWriter};
-pub use data_dir::{DataDir, OpenError};
+pub use data_dir::DataDir;
 pub use disk::{Disk, Switches, is_shortage};
 pub use format_file::check_format;
+pub use opening::OpenError;
 pub use owner::check_owner;

@@ -3,7 +3,7 @@
 //! It is read before anything is written, so a start on somebody else's directory changes nothing.
 
 use crate::OpenError;
-use crate::data_dir::read_if_there;
+use crate::opening::read_if_there;
 use ironfield_protocol::Identity;
 use std::path::Path;
 

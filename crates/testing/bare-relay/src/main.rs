@@ -8,15 +8,11 @@
 
 mod players;
 mod relay;
+mod shared;
 
 use clap::Parser;
 use std::net::SocketAddr;
 use std::time::Duration;
-
-const PLAYERS_PER_ROOM: usize = 5;
-const PERIOD: Duration = Duration::from_millis(100);
-const INPUT_LEN: usize = 24;
-const TURN_HEADER_LEN: usize = 5;
 
 /// A bare TCP turn relay, and players for it.
 #[derive(Parser)]
@@ -35,17 +31,4 @@ fn main() -> anyhow::Result<()> {
             players::play(address, rooms, Duration::from_secs(seconds))
         }
     }
-}
-
-/// Makes a connected socket non-blocking, and registers it under `index`.
-fn register(
-    socket: std::net::TcpStream,
-    index: usize,
-    poll: &mio::Poll,
-) -> std::io::Result<mio::net::TcpStream> {
-    socket.set_nodelay(true)?;
-    socket.set_nonblocking(true)?;
-    let mut socket = mio::net::TcpStream::from_std(socket);
-    poll.registry().register(&mut socket, mio::Token(index), mio::Interest::READABLE)?;
-    Ok(socket)
 }

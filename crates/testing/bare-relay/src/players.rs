@@ -1,6 +1,6 @@
 //! The relay's players. They send inputs at random, and check that every turn and input arrives.
 
-use crate::{INPUT_LEN, PERIOD, PLAYERS_PER_ROOM, TURN_HEADER_LEN, register};
+use crate::shared::{INPUT_LEN, PERIOD, PLAYERS_PER_ROOM, TURN_HEADER_LEN, register};
 use anyhow::{Result, ensure};
 use mio::net::TcpStream;
 use mio::{Events, Poll};

@@ -1,6 +1,6 @@
 //! The relay: one thread, one read for each input, and one write for each player's turn.
 
-use crate::{INPUT_LEN, PERIOD, PLAYERS_PER_ROOM, TURN_HEADER_LEN, register};
+use crate::shared::{INPUT_LEN, PERIOD, PLAYERS_PER_ROOM, TURN_HEADER_LEN, register};
 use anyhow::{Result, ensure};
 use mio::{Events, Poll};
 use std::io::{Read, Write};

@@ -16,7 +16,7 @@ fn log(seats: u8) -> Vec<Vec<u8>> {
         let mut bytes = Vec::new();
         let mut writer = TurnWriter::new(&mut bytes, number);
         for seat in (0..seats).filter(|&seat| (number + u32::from(seat)) % 4 == 0) {
-            writer.input(Input { seat: Seat(seat), seq: number, payload: &script.order(24) });
+            writer.input(Input { seat: Seat(seat), seq: number, payload: &script.next_move(24) });
         }
         writer.finish(Link::default());
         bytes

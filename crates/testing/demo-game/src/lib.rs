@@ -10,7 +10,7 @@
 
 mod map;
 mod mix;
-mod order;
+mod moves;
 mod script;
 mod setup;
 mod state;
@@ -18,7 +18,7 @@ mod unit;
 mod world;
 
 pub use map::{MAP_SIZE, MINES, Point, base};
-pub use order::Order;
+pub use moves::Move;
 pub use script::Script;
 pub use setup::{is_setup, setup};
 pub use state::BadState;

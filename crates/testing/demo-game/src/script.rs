@@ -1,16 +1,16 @@
-//! Generates a bot's orders. It never looks at the game's state, so a match's log can be built
+//! Generates a bot's moves. It never looks at the game's state, so a match's log can be built
 //! without running the game.
 
 use crate::map::{MINES, RICH_MINE};
 use crate::mix::scramble;
-use crate::order::Order;
+use crate::moves::Move;
 use ironfield_protocol::Seat;
 
 /// The first three units fight and the other three work.
 const SOLDIERS: u8 = 0b000_111;
 const FIRST_WORKER: u8 = 0b001_000;
 
-/// An endless, repeatable stream of plausible orders.
+/// An endless, repeatable stream of plausible moves.
 #[derive(Clone, Debug)]
 pub struct Script {
     counter: u32,
@@ -22,15 +22,15 @@ impl Script {
         Script { counter: scramble(seed as u32 ^ high) }
     }
 
-    /// Returns the next order, padded or cut to exactly `len` bytes.
-    pub fn order(&mut self, len: usize) -> Vec<u8> {
+    /// Returns the next move, padded or cut to exactly `len` bytes.
+    pub fn next_move(&mut self, len: usize) -> Vec<u8> {
         let mut out = Vec::with_capacity(len + 3);
-        self.write_order(len, &mut out);
+        self.write_move(len, &mut out);
         out
     }
 
-    /// Appends the next order, exactly `len` bytes long.
-    pub fn write_order(&mut self, len: usize, out: &mut Vec<u8>) {
+    /// Appends the next move, exactly `len` bytes long.
+    pub fn write_move(&mut self, len: usize, out: &mut Vec<u8>) {
         let end = out.len() + len;
         out.extend_from_slice(&self.choose().encode());
         while out.len() < end {
@@ -39,16 +39,16 @@ impl Script {
         out.truncate(end);
     }
 
-    /// Picks an order. Most are `Idle`, which gives units time to get where they were sent.
-    fn choose(&mut self) -> Order {
+    /// Picks a move. Most are `Idle`, which gives units time to get where they were sent.
+    fn choose(&mut self) -> Move {
         let [kind, pick, ..] = self.roll().to_le_bytes();
         let mine = pick % MINES.len() as u8;
         match kind {
-            0..6 => Order::March { units: SOLDIERS, to: MINES[usize::from(mine)] },
-            6..10 => Order::March { units: SOLDIERS, to: MINES[usize::from(RICH_MINE)] },
-            10..14 => Order::Gather { units: FIRST_WORKER << (kind % 3), mine },
-            14..24 => Order::Upgrade,
-            _ => Order::Idle,
+            0..6 => Move::March { units: SOLDIERS, to: MINES[usize::from(mine)] },
+            6..10 => Move::March { units: SOLDIERS, to: MINES[usize::from(RICH_MINE)] },
+            10..14 => Move::Gather { units: FIRST_WORKER << (kind % 3), mine },
+            14..24 => Move::Upgrade,
+            _ => Move::Idle,
         }
     }
 

@@ -3,7 +3,7 @@
 
 use crate::map::{Point, base, place};
 use crate::mix::{Mix, scramble};
-use crate::order::Order;
+use crate::moves::Move;
 use crate::setup::state_bytes;
 use crate::unit::{NO_FOE, SPEED, Unit};
 use ironfield_protocol::limits::SEATS_MAX;
@@ -121,14 +121,14 @@ impl World {
         if seat.index() >= self.seats {
             return;
         }
-        match Order::decode(payload) {
-            Order::March { units, to } => {
+        match Move::decode(payload) {
+            Move::March { units, to } => {
                 self.squad(seat, units).for_each(|(rank, unit)| unit.march(to, rank));
             }
-            Order::Gather { units, mine } => {
+            Move::Gather { units, mine } => {
                 self.squad(seat, units).for_each(|(rank, unit)| unit.gather(mine, rank));
             }
-            Order::Upgrade => {
+            Move::Upgrade => {
                 let player = &mut self.players[seat.index()];
                 let price = GOLD_PER_LEVEL << player.level;
                 if player.level < LEVEL_MAX && player.gold >= price {
@@ -136,7 +136,7 @@ impl World {
                     player.level += 1;
                 }
             }
-            Order::Idle => {}
+            Move::Idle => {}
         }
     }
 

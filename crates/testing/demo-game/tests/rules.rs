@@ -17,7 +17,7 @@ fn step(world: &mut World, write: impl FnOnce(&mut TurnWriter)) {
 fn play(world: &mut World, turns: u32) {
     for _ in 0..turns {
         let seat = Seat((world.turns() % world.players().len() as u32) as u8);
-        let payload = Script::new(world.turns().into(), seat).order(12);
+        let payload = Script::new(world.turns().into(), seat).next_move(12);
         step(world, |turn| turn.input(Input { seat, seq: 0, payload: &payload }));
     }
 }

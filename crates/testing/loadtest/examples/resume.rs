@@ -85,7 +85,7 @@ fn record(spec: &MatchSpec, turns: TurnNumber) -> Result<Vec<u8>> {
             turn.event(Event::Started { present: all });
         }
         for seat in all.iter().filter(|it| (number + u32::from(it.0)).is_multiple_of(apart)) {
-            turn.input(Input { seat, seq: number, payload: &scripts[seat.index()].order(20) });
+            turn.input(Input { seat, seq: number, payload: &scripts[seat.index()].next_move(20) });
         }
         turn.finish(log.link());
         log.push(&bytes)?;

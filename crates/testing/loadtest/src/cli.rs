@@ -2,7 +2,7 @@
 
 use crate::run_options::RunOptions;
 use crate::workload::Workload;
-use crate::{local, merge, remote, witness};
+use crate::{local, merge, remote, stall_monitor};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -41,7 +41,8 @@ enum Command {
     /// Makes one report and one history from the shards' folders
     Merge(merge::Options),
     /// Records this machine's stalls and its peers' silences, for `merge` to judge
-    Witness(witness::Options),
+    #[command(name = "witness")]
+    StallMonitor(stall_monitor::Options),
     /// Plays one part of a run on this machine, for the process that started it
     #[command(hide = true)]
     Worker,
@@ -62,7 +63,9 @@ pub fn run(args: Args) -> ExitCode {
 fn dispatch(args: Args) -> anyhow::Result<bool> {
     let (file, out) = match (args.command, args.file, args.out) {
         (Some(Command::Merge(options)), ..) => return merge::run(&options),
-        (Some(Command::Witness(options)), ..) => return witness::run(options).map(|()| true),
+        (Some(Command::StallMonitor(options)), ..) => {
+            return stall_monitor::run(options).map(|()| true);
+        }
         (Some(Command::Worker), ..) => return local::work().map(|()| true),
         (None, Some(file), Some(out)) => (file, out),
         _ => anyhow::bail!("a workload and --out are required"),

@@ -33,6 +33,14 @@ impl Histogram {
         other.0.iter().for_each(|(&value, &count)| *self.0.entry(value).or_default() += count);
     }
 
+    /// Takes out samples that were recorded in both.
+    pub fn subtract(&mut self, part: &Histogram) {
+        self.0.retain(|value, count| {
+            *count = count.saturating_sub(part.0.get(value).copied().unwrap_or(0));
+            *count > 0
+        });
+    }
+
     pub fn count(&self) -> u64 {
         self.0.values().sum()
     }

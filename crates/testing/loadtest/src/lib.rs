@@ -7,7 +7,7 @@
 //! `local` starts a cluster and a few shards on this machine and injects the faults itself.
 //! `remote` is one shard of many, against a cluster that the user starts and breaks, and `merge`
 //! then combines the shards' results. Both ways end in the same `report`. On many machines, a
-//! `witness` on each records what the machine itself did to the run.
+//! `stall_monitor` on each records what the machine itself did to the run.
 //!
 //! To follow a run, read `workload` (the input file), `plan` (who plays and watches), `shard` (the
 //! threads), `bot` (one client), `tally` (what a shard measured) and `report`, in that order.
@@ -35,10 +35,10 @@ mod remote;
 mod report;
 mod run_options;
 mod shard;
+mod stall_monitor;
 mod synthetic_log;
 mod tally;
 mod traffic;
-mod witness;
 pub mod workload;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};

@@ -1,5 +1,5 @@
 //! `ironfield league merge` makes one report and one history from the results of many shards, and
-//! from a list of the faults that the user injected. If the machines had witnesses, it makes a second
+//! from a list of the faults that the user injected. If the machines had stall monitors, it makes a second
 //! report and history, in which the stalls and silences that they saw are faults too.
 
 use crate::history::Clock;
@@ -7,12 +7,12 @@ use crate::placement::{Layout, Placement, host_of};
 use crate::plan::{MatchKey, Plan};
 use crate::remote::{HISTORY_FILE, ShardFile, TALLY_FILE};
 use crate::report::{
-    self, InjectedFault, Machines, RunResults, Shard, Source, Witnesses, returned,
+    self, InjectedFault, Machines, Observations, RunResults, Shard, Source, returned,
 };
+use crate::stall_monitor::entry::LOG_FILE;
+use crate::stall_monitor::record::Record;
+use crate::stall_monitor::rule::Testimony;
 use crate::tally::{self, Violations};
-use crate::witness::entry::LOG_FILE;
-use crate::witness::record::Record;
-use crate::witness::rule::Testimony;
 use crate::workload::Workload;
 use anyhow::{Context, Result, ensure};
 use ironfield_protocol::NodeId;
@@ -22,7 +22,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-/// The folder, within the output, for the report that applies the witnesses' rule.
+/// The folder, within the output, for the report that applies the stall monitors' rule.
 const RULE_FOLDER: &str = "rule";
 
 #[derive(Debug, clap::Args)]
@@ -145,13 +145,17 @@ fn publish_both(mut results: RunResults, testimony: &Testimony, out: &Path) -> R
         let entry = entry?;
         std::fs::hard_link(entry.path(), under_rule.join("history").join(entry.file_name()))?;
     }
-    let witnessed = testimony.faults(&results.injected_faults, results.clock.err_ms);
-    let witnesses = Witnesses::new(&results, testimony, &witnessed);
+    let observed = testimony.faults(&results.injected_faults, results.clock.err_ms);
+    let observations = Observations::new(&results, testimony, &observed);
     println!("With only the injected faults:");
-    report::publish(&results, Some(witnesses.clone()), out)?;
+    report::publish(&results, Some(observations.clone()), out)?;
     println!("\nUnder the rule:");
-    results.injected_faults.extend(witnessed);
-    report::publish(&results, Some(Witnesses { rule_applied: true, ..witnesses }), &under_rule)
+    results.injected_faults.extend(observed);
+    report::publish(
+        &results,
+        Some(Observations { rule_applied: true, ..observations }),
+        &under_rule,
+    )
 }
 
 fn read_records(folders: &[PathBuf], start_unix_s: f64) -> Result<BTreeMap<u32, Record>> {

@@ -33,7 +33,7 @@ pub fn build(match_plan: &MatchPlan, source: &Source, label: &str) -> Vec<u8> {
             // As in a live room, what does not fit a turn waits for the next.
             let mut room = (spec.seat_bytes_per_s / u32::from(spec.turn_hz)) as usize;
             while *due_s < closes_s && room > 0 {
-                turn.input(Input { seat: *seat, seq: *seq, payload: &script.order(*size) });
+                turn.input(Input { seat: *seat, seq: *seq, payload: &script.next_move(*size) });
                 room = room.saturating_sub(*size + 1);
                 let (gap_s, next_size) = source.next(cursor);
                 (*due_s, *size, *seq) = (*due_s + gap_s, next_size, *seq + 1);

@@ -101,6 +101,8 @@ pub struct ClientLog {
     pub edges: Vec<(RunMs, NodeId)>,
     pub disruptions: Vec<Disruption>,
     pub late_turns: LateTurns,
+    /// Its part of [`Second::commands`] around the workload's faults, in the form of [`Disruption::commands`].
+    pub commands_near_faults: Vec<(RunMs, u32)>,
     pub fingerprints: Vec<Fingerprint>,
 }
 

@@ -1,35 +1,8 @@
 //! An operator's commands. Neither excuses a split, so either may be given at any host at any time.
 
-use crate::state::{Body, Entry, HOSTS, Id, Incarnation, Role, State, turns};
-use crate::{Rule, Spec, require};
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Verdict {
-    #[default]
-    InService,
-    Lost,
-    Withdrawn,
-}
-
-/// What one host knows of the losses that operators have accepted.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Verdicts([Verdict; HOSTS]);
-
-impl Verdicts {
-    pub fn is_lost(&self, host: usize) -> bool {
-        self.0[host] == Verdict::Lost
-    }
-
-    pub fn on_heard(&mut self, host: usize) {
-        if self.is_lost(host) {
-            self.0[host] = Verdict::Withdrawn;
-        }
-    }
-
-    pub fn merge(&mut self, other: Verdicts) {
-        crate::state::merge(&mut self.0, &other.0);
-    }
-}
+use crate::state::{Body, Entry, Id, Incarnation, Role, State, Verdict, turns};
+use crate::step::require;
+use crate::{Rule, Spec};
 
 impl Spec {
     pub(crate) fn accept_loss(&self, state: &State, id: Id, peer: Id) -> Option<State> {

@@ -1,7 +1,8 @@
 //! What may happen to hosts and disks, and how much of it the design claims to survive.
 
 use crate::state::{Disk, Id, Incarnation, Log, Loss, Process, Role, SEATS, State, TWIN, node};
-use crate::{Draw, Fault, Rule, Source, Spec, require};
+use crate::step::require;
+use crate::{Draw, Fault, Rule, Source, Spec};
 use std::sync::Arc;
 
 impl Spec {

@@ -3,7 +3,8 @@
 //! There are no timers. A seat either returns while the room is held, or stays away for good.
 
 use crate::state::{Body, Entry, Id, Log, Process, Role, SEATS, State, turns};
-use crate::{Rule, Spec, require};
+use crate::step::require;
+use crate::{Rule, Spec};
 
 /// What a log says of the match.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -12,141 +12,17 @@ mod hold;
 mod raft;
 mod recovery;
 pub mod scenarios;
+mod spec;
 mod state;
+mod step;
 mod walk;
+
+pub use spec::{Rule, Spec};
+pub use step::{Draw, Fault, Proposal, Source, Step};
 
 use scenarios::Scenario;
 use state::{Body, Id, Role, State};
 use stateright::{Checker, HasDiscoveries, Model, Property};
-
-/// A rule that is meant to keep a group from splitting.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Rule {
-    SurveyAfterAnUnprovenStart,
-    OtherHostsAreAsked,
-    DroppedReplicaLeavesATombstone,
-    TombstoneOutdatesALog,
-    TombstoneSpendsAnInvitation,
-    InvitationNamesTheIncarnation,
-    PromotionCarriesTheRegister,
-    InvitationsJoinTheRegister,
-    SupersededFramesAreDropped,
-    SupersededAnswersAreDiscarded,
-    AskerIsSavedBeforeTheAnswer,
-    AnswerCarriesTheRegister,
-    LeavingVoterIsAsked,
-    VoteIsSpent,
-    LeaderForgetsTheAskersProgress,
-    BestLogIsCopied,
-    BlankDiskIsInDoubt,
-    DiskBehindItsMarkerIsInDoubt,
-    WitnessPutsADiskInDoubt,
-    AnswerOfADiskKnownToBeOldIsDiscarded,
-    KnownLossStopsTheGroup,
-    MarkerIsLocked,
-    AcceptedLossSupersedes,
-    GroupThatMayHaveLostATurnStops,
-    LostVoterIsInDoubt,
-    LogThatWasGoneOnWithoutIsRefused,
-    RefusedLogIsInDoubt,
-    SealKeepsOnlyCommittedTurns,
-    CutOffIsNoTurn,
-    UnprovenGroupHolds,
-    HoldTakesANewTerm,
-    AnswerCarriesTheHold,
-    VoteCarriesTheHold,
-    HoldCommitsNoTurnByItself,
-    SeatThatIsAheadCutsOff,
-    SeatNamesItsLink,
-    HoldAwaitsTheOtherSeats,
-    OnlyASeatAtTheEndConfirms,
-}
-
-/// One atomic step. Its first number is the process that takes it, and any second is its peer or a seat.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Step {
-    Campaign(Id),
-    AskVote(Id, Id),
-    Win(Id),
-    Propose(Id, Proposal),
-    Append(Id, Id),
-    Commit(Id),
-
-    /// Takes up the founder's invitation, with no survey.
-    Accept(Id),
-    /// Drops a founding that has elected nobody.
-    Abandon(Id),
-    Ask(Id, Id),
-    /// Ends the survey, and goes on from the peer's log, or from its own if it names itself.
-    Recover(Id, Id),
-    Dismiss(Id, Id),
-
-    Deliver(Id, u8),
-    Attach(Id, u8),
-    EndHold(Id),
-
-    /// An operator tells the process that the peer's disk is gone for good.
-    AcceptLoss(Id, Id),
-    /// An operator's `accept-damage` reaches the process.
-    Seal(Id),
-
-    Backup(Id),
-    Fault(Id, Fault),
-    /// Every process makes an unproven start. A host that boots late is one that takes no step.
-    PowerCut,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Proposal {
-    Turn,
-    /// Invites the incarnation of this process.
-    Invite(Id),
-    Promote(Id),
-    Remove(Id),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fault {
-    /// A start whose marker proves the disk. For the first of two twins, this is its directory
-    /// being moved back.
-    Restart,
-    /// An unproven start on the same disk.
-    Reboot,
-    /// An unproven start on another disk.
-    Swap(Source, Draw),
-    /// The same, while the first process keeps running.
-    Twin(Source, Draw),
-    /// The process hears of a later incarnation of its host, and takes a higher one.
-    StartOver,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Source {
-    Empty,
-    /// A backup that nothing shows to be old.
-    Old,
-    /// A backup on a machine whose restart marker is ahead of it.
-    BehindItsMarker,
-    /// A backup that this other process has heard the host go beyond.
-    HeardBy(Id),
-    /// The same disk without its last entry, of which a summary is left.
-    Damaged,
-    /// The disk as it is now, on the same machine.
-    Copy,
-}
-
-/// Whether a new incarnation's random part is above or below all of its host's earlier ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Draw {
-    High,
-    Low,
-}
-
-/// A scenario, under all the rules or all but one.
-pub struct Spec {
-    pub scenario: Scenario,
-    pub without: Option<Rule>,
-}
 
 /// What a search found.
 #[derive(Debug, Default)]
@@ -239,7 +115,7 @@ impl Model for Spec {
         let play = |state, &step: &Step| {
             self.take(&state, step).unwrap_or_else(|| panic!("the opening cannot take {step:?}"))
         };
-        let state = self.scenario.opening.iter().fold(State::founded(), play);
+        let state = self.scenario.opening.iter().fold(State::bootstrapped(), play);
         vec![State { has_committed_since_a_fault: false, ..state }]
     }
 
@@ -300,9 +176,4 @@ impl Spec {
         }
         steps
     }
-}
-
-/// `Some` if the condition holds, so that `?` ends a step that cannot be taken.
-fn require(condition: bool) -> Option<()> {
-    condition.then_some(())
 }

@@ -6,7 +6,8 @@
 use crate::state::{
     Body, Committed, Entry, HOSTS, Id, Process, Register, Role, SEATS, State, node, turns,
 };
-use crate::{Proposal, Rule, Spec, require};
+use crate::step::require;
+use crate::{Proposal, Rule, Spec};
 
 /// Whether the hosts that `agree` are a majority of the voters, as `process` knows them.
 fn is_majority(process: &Process, agrees: impl Fn(usize) -> bool) -> bool {
@@ -20,14 +21,14 @@ fn turn(author: Id, process: &Process) -> Body {
 
 impl Spec {
     /// Whether `receiver` takes frames from `sender`.
-    pub(crate) fn admits(&self, receiver: &Process, sender: &Process) -> bool {
+    pub(crate) fn accepts(&self, receiver: &Process, sender: &Process) -> bool {
         sender.disk.incarnation >= receiver.register[sender.slot()]
             || !self.keeps(Rule::SupersededFramesAreDropped)
     }
 
     fn would_vote(&self, voter: &Process, candidate: &Process, term: u8) -> bool {
         voter.is_active()
-            && self.admits(voter, candidate)
+            && self.accepts(voter, candidate)
             && (voter.disk.term, voter.disk.vote.is_some()) <= (term, false)
             && voter.disk.log.last() <= candidate.disk.log.last()
     }
@@ -39,7 +40,7 @@ impl Spec {
         require(me.is_active() && me.disk.log.members().voters.contains(&node(me.host)))?;
         let would_win = |&term: &u8| {
             let supports = |it: &Process| {
-                it.host == me.host || self.would_vote(it, me, term) && self.admits(me, it)
+                it.host == me.host || self.would_vote(it, me, term) && self.accepts(me, it)
             };
             is_majority(me, |host| {
                 state.processes.iter().any(|it| it.slot() == host && supports(it))
@@ -61,7 +62,7 @@ impl Spec {
         let Role::Candidate { mut votes } = me.role else { return None };
         require(self.would_vote(voter, me, me.disk.term))?;
         require(me.disk.log.members().voters.contains(&node(voter.host)))?;
-        votes[voter.slot()] |= self.admits(me, voter);
+        votes[voter.slot()] |= self.accepts(me, voter);
 
         let mut next = state.clone();
         next.edit(peer).observe(me.disk.term);
@@ -69,7 +70,7 @@ impl Spec {
         next.edit(id).role = Role::Candidate { votes };
         if self.keeps(Rule::VoteCarriesTheHold) {
             next.edit(peer).hear(me.disk.caveats);
-            next.edit(id).hear(if self.admits(me, voter) { voter } else { me }.disk.caveats);
+            next.edit(id).hear(if self.accepts(me, voter) { voter } else { me }.disk.caveats);
         }
         Some(next)
     }
@@ -104,7 +105,7 @@ impl Spec {
                 let spare = state.get(peer)?;
                 require(members.all().count() == 3 && members.leaving.is_none())?;
                 require(!members.contains(node(spare.host)))?;
-                require(self.admits(me, spare))?;
+                require(self.accepts(me, spare))?;
                 next.edit(id).register[spare.slot()] = spare.disk.incarnation;
                 matched[spare.slot()] = 0;
                 next.edit(id).role = Role::Leader { matched };
@@ -136,14 +137,14 @@ impl Spec {
         let Role::Leader { mut matched } = me.role else { return None };
         let log = &me.disk.log;
         require(follower.is_active() && follower.disk.term <= me.disk.term)?;
-        require(self.admits(follower, me) && log.members().contains(node(follower.host)))?;
-        if self.admits(me, follower) {
+        require(self.accepts(follower, me) && log.members().contains(node(follower.host)))?;
+        if self.accepts(me, follower) {
             matched[follower.slot()] = log.entries.len() as u8;
         }
 
         let mut next = state.clone();
         next.edit(id).role = Role::Leader { matched };
-        if self.admits(me, follower) {
+        if self.accepts(me, follower) {
             next.edit(id).disk.verdicts.on_heard(follower.slot());
         }
         let follower = next.edit(peer);

@@ -4,7 +4,8 @@
 //! frame and from broadcasts, but those may be lost.
 
 use crate::state::{Caveats, Disk, Id, Log, Process, Role, State, Tombstone, merge, node};
-use crate::{Rule, Spec, require};
+use crate::step::require;
+use crate::{Rule, Spec};
 use ironfield_core_host::inspect::{self, Absence, Answer, Extent, Holding, Position, Survey};
 use ironfield_protocol::NodeId;
 use std::sync::Arc;
@@ -24,7 +25,7 @@ impl Spec {
     }
 
     pub(crate) fn abandon(&self, state: &State, id: Id) -> Option<State> {
-        require(state.get(id)?.disk.log.last() == Position::FOUNDING)?;
+        require(state.get(id)?.disk.log.last() == Position::BOOTSTRAP)?;
         Some(bury(state, id, Position::default()))
     }
 
@@ -32,7 +33,7 @@ impl Spec {
     pub(crate) fn dismiss(&self, state: &State, id: Id, peer: Id) -> Option<State> {
         let (me, other) = (state.get(id)?, state.get(peer)?);
         let (log, host) = (&me.disk.log, node(other.host));
-        require(me.is_active() && other.disk.log.exists() && self.admits(other, me))?;
+        require(me.is_active() && other.disk.log.exists() && self.accepts(other, me))?;
         require(!log.members().contains(host))?;
         let at = log.position(log.commit);
         let invitation = other.disk.log.possible_members().invitations.remove(&host);
@@ -51,7 +52,7 @@ impl Spec {
             has_begun || me.disk.log.exists() || state.processes.iter().any(|it| counts_me(it)),
         )?;
         // One that hears of a seal seals too, which it may do at any time.
-        require(self.admits(other, me) && self.admits(me, other) && other.role != Role::Sealed)?;
+        require(self.accepts(other, me) && self.accepts(me, other) && other.role != Role::Sealed)?;
 
         let mut next = state.clone();
         if !has_begun && !self.scenario.surveys_overlap {
@@ -108,7 +109,7 @@ impl Spec {
     pub(crate) fn recover(&self, state: &State, id: Id, source: Id) -> Option<State> {
         let (me, source) = (state.get(id)?, state.get(source)?);
         let Role::Surveying(answers) = &me.role else { return None };
-        require(source.disk.log.exists() && self.admits(me, source) && self.admits(source, me))?;
+        require(source.disk.log.exists() && self.accepts(me, source) && self.accepts(source, me))?;
         require(source.host == me.host || answers[source.slot()].is_some())?;
         require(answers.iter().any(Option::is_some))?;
         let mut survey = self.survey(me, answers);

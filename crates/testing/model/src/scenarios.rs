@@ -119,7 +119,7 @@ impl Scenario {
         Scenario { may_cut_off: false, ..self }
     }
 
-    /// The cell has only the three founders.
+    /// The cell has only the three members.
     fn alone(self) -> Scenario {
         Scenario { roster: 3, ..self }
     }
@@ -135,8 +135,8 @@ impl Scenario {
 
 /// Host 0 leads, all three hold its first entry, and each has a backup from now.
 fn led() -> Vec<Step> {
-    let founding = [Accept(0), Accept(1), Accept(2)];
-    [&founding[..], &elect(0, 1, &[1, 2]), &[Backup(0), Backup(1), Backup(2)]].concat()
+    let bootstrap = [Accept(0), Accept(1), Accept(2)];
+    [&bootstrap[..], &elect(0, 1, &[1, 2]), &[Backup(0), Backup(1), Backup(2)]].concat()
 }
 
 fn elect(leader: Id, voter: Id, followers: &[Id]) -> Vec<Step> {

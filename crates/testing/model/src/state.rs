@@ -1,6 +1,5 @@
 //! The state of one group in a cell: its processes, their disks, and what has been committed.
 
-use crate::commands::Verdicts;
 use ironfield_core_host::inspect::{self, Change, Members, Position};
 use ironfield_protocol::NodeId;
 use std::collections::BTreeSet;
@@ -49,7 +48,7 @@ pub fn turns(entries: &[Entry]) -> Vec<Entry> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Body {
     /// Hosts 0, 1 and 2 are the voters, invited with their first incarnations.
-    Founding,
+    Bootstrap,
     /// A turn. Two processes never write the same one.
     Turn {
         author: Id,
@@ -104,9 +103,9 @@ impl Log {
         for (entry, index) in self.entries[..end].iter().zip(1..) {
             let at = self.position(index);
             match entry.body {
-                Body::Founding => {
+                Body::Bootstrap => {
                     let first = Incarnation::default().real();
-                    members = Members::founders([0, 1, 2].map(|host| (node(host), first)));
+                    members = Members::initial([0, 1, 2].map(|host| (node(host), first)));
                 }
                 Body::AddLearner(host, invited) => {
                     members.apply(at, &Change::AddLearner(node(host), invited.real()))
@@ -289,9 +288,9 @@ pub struct State {
 }
 
 impl State {
-    /// Host 0 has founded a group with hosts 1 and 2, which have not heard of it yet.
-    pub fn founded() -> State {
-        let founding = Entry { term: 1, body: Body::Founding };
+    /// Host 0 has bootstrapped a group with hosts 1 and 2, which have not heard of it yet.
+    pub fn bootstrapped() -> State {
+        let bootstrap = Entry { term: 1, body: Body::Bootstrap };
         let blank = |host| {
             let (disk, register) = Default::default();
             Arc::new(Process {
@@ -307,7 +306,7 @@ impl State {
             processes: (0..TWIN).map(blank).collect(),
             backups: Default::default(),
             draws: [0; HOSTS],
-            committed: vec![Committed { entry: founding, in_term: 1 }],
+            committed: vec![Committed { entry: bootstrap, in_term: 1 }],
             seats: Default::default(),
             archived: BTreeSet::new(),
             spent: [0; 9],
@@ -339,5 +338,33 @@ impl State {
     pub fn forget_answers(&mut self) {
         let surveying = self.processes.iter_mut().filter(|it| it.is_surveying());
         surveying.for_each(|it| Arc::make_mut(it).role = Role::STARTED);
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Verdict {
+    #[default]
+    InService,
+    Lost,
+    Withdrawn,
+}
+
+/// What one host knows of the losses that operators have accepted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Verdicts(pub(crate) [Verdict; HOSTS]);
+
+impl Verdicts {
+    pub fn is_lost(&self, host: usize) -> bool {
+        self.0[host] == Verdict::Lost
+    }
+
+    pub fn on_heard(&mut self, host: usize) {
+        if self.is_lost(host) {
+            self.0[host] = Verdict::Withdrawn;
+        }
+    }
+
+    pub fn merge(&mut self, other: Verdicts) {
+        crate::state::merge(&mut self.0, &other.0);
     }
 }

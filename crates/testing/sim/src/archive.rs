@@ -3,37 +3,23 @@
 //! A write fails when the archive is down or its host is out of reach. Matches often end after the
 //! planned faults are over, so a host's first few jobs also meet a [`WriteFailure`] of their own.
 
-use crate::machine::{machine_of, node};
-use crate::sim::World;
+use crate::events::Write;
+use crate::wire::{machine_of, node};
+use crate::world::World;
 use bytes::Bytes;
 use fastrand::Rng;
 use ironfield_core_archive::{
-    Archiver, Attachment, Content, Effect, Ended, Head, Keeper, Name, RequestId, Storage, WriteId,
+    Archiver, Attachment, Content, Effect, Ended, Keeper, Name, RequestId, Storage, WriteId,
 };
 use ironfield_core_host::{Done, EvidenceKind, EvidenceTask, SnapshotTask};
+use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::format::{Format, Needs};
-use ironfield_protocol::{MatchId, NodeId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// The most write failures that a host meets. Each may cost a retry, and the run has a time limit.
 const WRITE_FAILURES_MAX: u32 = 2;
-
-/// One write to the archive, or to what another host knows of it.
-pub enum Write {
-    /// In the simulator, a replay is just the match's framed turns.
-    Object {
-        id: WriteId,
-        name: Name,
-        content: Content<Bytes>,
-    },
-    Head {
-        host: NodeId,
-        stream: u64,
-        head: Head,
-    },
-}
 
 /// What the host's driver must do next.
 pub enum Next {

@@ -3,85 +3,21 @@
 //! The hosts see what they would after a power cut, so their logs may lose entries. The match must
 //! still not split, unless the backups were noticeable to no player either.
 
-use crate::bot::{Behaviour, Bot};
-use crate::disk::{Disk, Files};
-use crate::event_queue::ms;
-use crate::fault::{Fault, Planned, Target, Undo};
-use crate::losses::Harm;
-use crate::machine::{Machine, node};
+use crate::bot::Bot;
+use crate::clock::ms;
+use crate::fault::{Fault, Harm, Planned, Target, Undo};
+use crate::machine::Machine;
 use crate::net::MachineState;
+use crate::operator::knowledge::Rollback;
 use crate::oracle::Suspicion;
-use crate::quitters::Move;
+use crate::roles::{Behaviour, Move};
 use crate::scenario::{Scenario, pick};
-use crate::sim::{Sim, World};
+use crate::sim::Sim;
 use crate::tally;
+use crate::wire::node;
+use crate::world::World;
 use fastrand::Rng;
-use ironfield_core_host::inspect::{Ages, DiskState, Incarnation, Past, sender_age};
-use ironfield_protocol::format::Format;
-use ironfield_protocol::{NodeId, Time, TurnNumber};
-use std::time::Duration;
-
-/// A host writes what it has heard within a second, and its disk may then be slow.
-const AGES_SAVED_WITHIN: Duration = ms(2000);
-
-/// A disk that lacks what its host had saved.
-pub struct Rollback {
-    pub machine: usize,
-    pub past: Past,
-    /// What the host had saved.
-    pub saved: Past,
-    /// The disk's own record of having forgotten, which changes once the host is told that it is old.
-    pub owned_up: Incarnation,
-}
-
-/// What one process has heard of the other hosts' ages. The simulator keeps this apart from the
-/// register, so that a host which forgets what it heard excuses nothing.
-pub struct Witness {
-    heard: Ages,
-    /// What it had heard by that time.
-    earlier: (Time, Ages),
-}
-
-impl Witness {
-    pub fn new(now: Time, files: &Files) -> Witness {
-        Witness { heard: files.heard.clone(), earlier: (now, files.heard.clone()) }
-    }
-
-    pub fn on_frame(&mut self, from: NodeId, frame: &[u8]) {
-        if let Some((incarnation, age)) = sender_age(frame) {
-            self.heard.note(from, incarnation, age);
-        }
-    }
-
-    pub fn on_synced(&mut self, now: Time, files: &mut Files) {
-        if now - self.earlier.0 >= AGES_SAVED_WITHIN {
-            files.heard = std::mem::replace(&mut self.earlier, (now, self.heard.clone())).1;
-        }
-    }
-}
-
-/// Notes a start on a disk that has forgotten something, if nothing on its machine shows that.
-pub fn note_rollback(machine: usize, disk: &mut Disk, world: &mut World) {
-    let state = DiskState::from(disk.read_log());
-    let fails_its_marker = disk.marker.is_some() && state.proven.is_none();
-    if fails_its_marker || disk.files.log.is_empty() {
-        // The loss stays on record, since a reboot and another backup would hide it again.
-        return;
-    }
-    world.operator.losses.has_restored_format_1 |=
-        disk.read_log().adopted_format() == Format::FIRST;
-    let past = state.register.ages.of(node(machine)).clone();
-    let (hidden, owned_up) = (&mut world.operator.losses.hidden, state.owned_up);
-    // A second restore may go forward again, to beyond all that a witness has heard.
-    for earlier in hidden.iter_mut().filter(|it| it.machine == machine && it.owned_up >= owned_up) {
-        past.iter().for_each(|(incarnation, age)| _ = earlier.past.note(incarnation, age));
-    }
-    let saved = std::mem::take(&mut disk.saved);
-    if !past.forgotten(&saved, Default::default()).is_empty() {
-        hidden.push(Rollback { machine, past: past.clone(), saved, owned_up });
-    }
-    disk.saved = past;
-}
+use ironfield_protocol::TurnNumber;
 
 /// Whether some disk is old, and no running host can know.
 fn has_an_unwitnessed_rollback(machines: &[Machine], world: &World) -> bool {

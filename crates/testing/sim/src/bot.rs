@@ -4,14 +4,15 @@ pub mod cache;
 mod signals;
 mod udp;
 
+use crate::clock::ms;
 use crate::datagram::{Datagram, Port, Transport};
-use crate::event_queue::{Event, ms};
-use crate::machine::machine_of;
-use crate::net::{Owner, Packet, Socket};
+use crate::event_queue::Event;
+use crate::net::Packet;
 use crate::oracle::{ClientChecker, Oracle};
-use crate::quitters::Move;
-use crate::sim::World;
+use crate::roles::{Behaviour, Move};
 use crate::snapshot_attacks::{Repacker, TARDY_BY};
+use crate::wire::{Owner, Socket, machine_of};
+use crate::world::World;
 use ironfield_client::{Config, ConnId, Effect, Failure, Notice, Request, Session, claim};
 use ironfield_demo_game::{Script, World as Game};
 use ironfield_protocol::api::Pass;
@@ -22,47 +23,6 @@ use std::time::Duration;
 use udp::UdpSockets;
 
 const PAUSE: Duration = ms(2500);
-
-/// How a bot plays.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Behaviour {
-    Honest,
-    /// The bot's game state goes wrong, and it reports and uploads that state. Two such seats
-    /// collude.
-    Diverging,
-    /// The bot follows some true hash reports with a false one, about any turn however old.
-    Equivocating,
-    /// Now and then the bot sends more than a window of reports at once, with a false one at each end.
-    Bursting,
-    /// The bot vouches for the true snapshot, but uploads other bytes.
-    BadBytes,
-    /// The bot plays truly, but vouches for a false state under that state's hash.
-    Forging,
-    /// The bot forges as above, and vouches for the true state once the vote has closed.
-    Recanting,
-    /// The bot vouches for a few false bytes under the true hash.
-    ForgingBytes,
-    /// The bot uploads the true state in a packing of its own, just as another such seat finishes.
-    Repacking,
-    /// The bot is honest, but vouches only after the vote has closed.
-    Tardy,
-    Silent,
-    /// The bot plays at half speed.
-    Slow,
-    Flaky,
-    /// The bot loses all its state now and then, and joins again.
-    Restarting,
-    Flooding,
-    Garbling,
-    /// The bot gives up its seat.
-    Leaving,
-    /// The bot is honest, but never returns from a power cut of all.
-    Deserting,
-    /// The bot is honest, but for the moves in its match's script.
-    Cued,
-    /// There is no bot until the seat is assigned.
-    Open,
-}
 
 pub struct Bot {
     index: usize,
@@ -375,7 +335,7 @@ impl Bot {
             let len = world.events.rng.usize(..40);
             // An error is expected before the first welcome, and while a whole window of inputs is
             // unsaved.
-            let _ = self.session.send(now, &self.script.order(len));
+            let _ = self.session.send(now, &self.script.next_move(len));
             self.send_signals(world);
         }
         if let Some((_, wants_pause)) = self.pause_requests.pop_if(|(at, _)| now >= *at) {
@@ -400,7 +360,9 @@ impl Bot {
             _ if now >= Time::ZERO + world.scenario.heal_at => self.next_misbehaviour = Time::NEVER,
             Behaviour::Flaky => self.session.reconnect(now),
             Behaviour::Garbling => self.session.send_raw(now, &[0xff; 9]),
-            Behaviour::Flooding => while self.session.send(now, &self.script.order(100)).is_ok() {},
+            Behaviour::Flooding => {
+                while self.session.send(now, &self.script.next_move(100)).is_ok() {}
+            }
             Behaviour::Restarting => self.restart(world),
             Behaviour::Leaving => self.session.leave(now),
             _ => self.next_misbehaviour = Time::NEVER,

@@ -4,7 +4,8 @@
 //! the overview. So the decisions that make a run fair are taken from the disks: when one more disk
 //! may be harmed, and when the guarantees allow a cell to wait for an operator.
 
-use crate::machine::{Machine, machine_of, node};
+use crate::machine::Machine;
+use crate::wire::{machine_of, node};
 use ironfield_core_host::SegmentId;
 use ironfield_core_host::inspect::{DiskState, Incarnation, Log, Members, Position};
 use ironfield_protocol::{GroupId, MatchId, NodeId};
@@ -26,7 +27,7 @@ impl<'a> Census<'a> {
         let logs = disks.iter().zip(hosts).flat_map(|(disk, host)| {
             disk.intact_logs
                 .iter()
-                .filter(|(_, log)| !host.is_lost() || log.last() > Position::FOUNDING)
+                .filter(|(_, log)| !host.is_lost() || log.last() > Position::BOOTSTRAP)
         });
         let mut logs: Vec<_> = logs.collect();
         logs.sort_by_key(|(_, log)| (log.last(), log.hard_state.commit));
@@ -84,7 +85,7 @@ impl<'a> Census<'a> {
 
     /// A group that has saved something, and of which this machine is a voter with a log.
     pub fn group_that_needs(&self, at: usize) -> Option<GroupId> {
-        let has_log = |id| self.log(id, node(at)).is_some_and(|it| it.last() > Position::FOUNDING);
+        let has_log = |id| self.log(id, node(at)).is_some_and(|it| it.last() > Position::BOOTSTRAP);
         let mut groups = self.groups.iter().filter(|(_, it)| it.voters.contains(&node(at)));
         groups.find_map(|(&id, _)| has_log(id).then_some(id))
     }

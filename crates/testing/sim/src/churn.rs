@@ -2,8 +2,8 @@
 //! every way that an operator can arrange: from a backup, on an old or a foreign directory, as a
 //! second process, or first of all after an outage.
 
+use crate::clock::ms;
 use crate::disk::{Damage, Files};
-use crate::event_queue::ms;
 use crate::fault::{Fault, Planned, Target};
 use crate::scenario::{FaultMode, LARGE_CELLS, Scenario};
 use crate::sim::Sim;

@@ -1,46 +1,28 @@
 //! Hosts that are decommissioned while other faults strike, and whose ids are then used again.
 //!
-//! The operator here does what the API's background task does, and decides by the same [`RemovalCase`].
+//! The operator here does what the API's background task does, and takes the same [`Step`]s.
 
 use crate::census::Census;
+use crate::clock::ms;
 use crate::disk::Files;
-use crate::event_queue::ms;
 use crate::fault::{Fault, Planned, Target, Undo};
-use crate::machine::node;
 use crate::net::MachineState;
 use crate::scenario::{Scenario, pick};
 use crate::sim::Sim;
+use crate::wire::node;
 use fastrand::Rng;
-use ironfield_core_host::{Call, RemovalCase};
-use ironfield_protocol::Time;
+use ironfield_core_control::decommission::Step;
+use ironfield_core_host::Call;
 use ironfield_protocol::format::{Format, Needs};
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-#[derive(Default)]
-pub struct Departures {
-    /// The hosts that are to leave, and how long each then stays away.
-    wanted: BTreeMap<usize, Duration>,
-    /// The hosts that have left, and when each is started again.
-    away: BTreeMap<usize, Time>,
-    /// The hosts that are on no list of members.
-    pub unlisted: BTreeSet<usize>,
-    /// The hosts that have been on no blank disk since the command to remove them, and whether that was carried out.
-    on_old_disks: BTreeMap<usize, bool>,
-}
-
-impl Departures {
-    /// Notes a host's start, and returns whether it is on a disk from before its removal.
-    pub fn on_start(&mut self, at: usize, is_blank: bool) -> bool {
-        self.on_old_disks.retain(|&other, _| other != at || !is_blank);
-        self.on_old_disks.get(&at) == Some(&true)
-    }
-}
-
 impl Scenario {
-    /// Hosts leave in waves, some of them dead. The cell gets two more hosts if it has none to spare.
+    /// Hosts leave in waves, some of them dead, while another is asked to drain. The cell gets
+    /// two more hosts if it has none to spare.
     pub(crate) fn add_departures(&mut self, rng: &mut Rng) {
         self.hosts = self.hosts.max(5);
+        // A generator of their own leaves each seed the other faults that it had without them.
+        let drains = &mut Rng::with_seed(self.seed);
         let mut at = ms(rng.u64(2000..5000));
         while at + ms(3000) < self.heal_at {
             for _ in 0..rng.u32(1..=3) {
@@ -54,6 +36,14 @@ impl Scenario {
                     self.faults.push(Planned { at, lasts: ms(rng.u64(2000..9000)), target, fault });
                 }
             }
+            let (target, lasts) =
+                (Target::Machine(drains.usize(..self.hosts)), ms(drains.u64(..500)));
+            self.faults.push(Planned {
+                at: at + ms(drains.u64(..2500)),
+                lasts,
+                target,
+                fault: Fault::AskToDrain,
+            });
             at += ms(rng.u64(3000..9000));
         }
     }
@@ -109,20 +99,19 @@ impl Sim<'_> {
     /// Returns whether the host is removed. If it is not, this gives the command that is due, if it `may_act`.
     fn remove_if_safe(&mut self, at: usize, may_act: bool) -> bool {
         let (host, format) = (node(at), Needs::met_by(Format::NEWEST).expect("it is 2 or later"));
-        let cores = self.world.operator.latest_overviews();
-        let versions = cores.values().flat_map(|core| &core.versions).filter(|it| it.0 == host);
-        let version = versions.map(|it| it.1).max().unwrap_or(0);
-        let asked = self.world.listed().map(node).collect();
-        let case = RemovalCase { host, asked, cores, restarted: Vec::new() };
+        let inquiry = self.inquire(at);
+        let (case, step) = (inquiry.case(), inquiry.next_step(false));
         if case.is_recorded() || !may_act {
             return case.is_recorded();
         }
         if !case.is_requested() {
             self.call_at_every_host(Call::AsOf(
-                version,
+                inquiry.evidence.version_of(host),
                 Box::new(Call::Decommission(format, host)),
             ));
-        } else if case.obstacle().is_none() {
+        } else if step == Step::Drain {
+            self.ask_to_drain(at, Duration::ZERO);
+        } else if step == Step::Record {
             let (call, is_dead) = (case.call(format), !case.cores.contains_key(&host));
             let census = Census::take(&self.machines[..self.world.scenario.hosts]);
             let is_proven = !case.has_nothing_to_lose();

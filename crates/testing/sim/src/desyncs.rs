@@ -1,7 +1,7 @@
 //! A match in which one game has a bug, and which lasts long enough for its postmortem and its reload.
 
-use crate::bot::Behaviour::*;
-use crate::event_queue::ms;
+use crate::clock::ms;
+use crate::roles::Behaviour::*;
 use crate::scenario::{Scenario, pick};
 use fastrand::Rng;
 use ironfield_protocol::MatchSpec;

@@ -2,7 +2,6 @@
 //! its records, and its summary. A segment file is intact, missing, or damaged in some of its
 //! blocks. The real files have checksums, so the core can see nothing else.
 
-use crate::hangs::Hang;
 use bytes::Bytes;
 use fastrand::Rng;
 use ironfield_core_host::inspect::{Ages, Past};
@@ -322,4 +321,12 @@ impl Disk {
         }
         !is_damaged(own)
     }
+}
+
+/// The calls that a hung disk does not return from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hang {
+    /// Syncs of the log, and reads and writes of segments.
+    Everything,
+    SegmentWrites,
 }

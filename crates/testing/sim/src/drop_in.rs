@@ -1,9 +1,9 @@
 //! Matches whose seats change hands, whose backend sends inputs, and whose players send signals.
 
-use crate::bot::Behaviour::{self, *};
-use crate::event_queue::ms;
-use crate::official::OfficialStep::*;
-use crate::quitters::Move;
+use crate::clock::ms;
+use crate::roles::Behaviour::*;
+use crate::roles::OfficialStep::*;
+use crate::roles::{Behaviour, Move};
 use crate::scenario::{MatchPlan, Scenario, pick};
 use fastrand::Rng;
 use ironfield_protocol::Seat;

@@ -1,14 +1,17 @@
 //! Drives one real [`Edge`], as its thread would, and charges it processor time for each task.
 
+mod accepting;
 mod backlog;
 mod lines;
 mod udp;
+mod udp_socket;
 
-use crate::event_queue::ms;
-use crate::host::frames;
-use crate::machine::{Process, ProcessEvent, machine_of, node};
-use crate::net::{Owner, Packet, Socket};
-use crate::sim::World;
+use crate::clock::{UNIX_S, ms};
+use crate::events::ProcessEvent;
+use crate::net::Packet;
+use crate::process::Process;
+use crate::wire::{Owner, Socket, frames, machine_of, node};
+use crate::world::World;
 use backlog::Backlog;
 use ironfield_core_edge::{
     ConnId, Edge, Job, OtherEdge, Settings, SocketKind, Source, Task, UpstreamEffect,
@@ -19,7 +22,7 @@ use ironfield_transport_udp::Caller;
 use slab::Slab;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use udp::{Udp, UdpClient};
+use udp_socket::{Udp, UdpClient};
 
 const TICK: Duration = ms(20);
 
@@ -31,8 +34,6 @@ const TASK_TIME: Duration = Duration::from_micros(600);
 
 /// This is far fewer than in the server, so that tasks often end in the middle of a room.
 const SEATS_PER_TASK_MAX: usize = 5;
-
-pub const UNIX_S: u64 = 1_800_000_000;
 
 pub fn ticket_keys() -> TicketKeys {
     TicketKeys::new([7; 32], Vec::new())

@@ -2,11 +2,9 @@
 //! generator. Machines' clocks differ from true time, but everything happens in its order.
 
 use crate::datagram::InFlight;
+use crate::events::{MatchmakerEvent, OfficialEvent, ProcessEvent};
 use crate::fault::{Planned, Undo};
-use crate::machine::ProcessEvent;
-use crate::matchmaker::MatchmakerEvent;
-use crate::net::Socket;
-use crate::official::OfficialEvent;
+use crate::wire::Socket;
 use fastrand::Rng;
 use ironfield_protocol::Time;
 use std::cmp::Reverse;
@@ -44,10 +42,6 @@ pub struct EventQueue {
     events: Vec<Option<Event>>,
     vacant: Vec<u32>,
     pub planned: u32,
-}
-
-pub const fn ms(count: u64) -> Duration {
-    Duration::from_millis(count)
 }
 
 impl EventQueue {

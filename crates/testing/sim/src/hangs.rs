@@ -1,18 +1,11 @@
 //! Scenarios in which a disk hangs: its calls neither fail nor return, as is usual for a network disk.
 
-use crate::event_queue::ms;
+use crate::clock::ms;
+use crate::disk::Hang;
 use crate::fault::{Fault, Planned};
 use crate::scenario::{FIRST_FAULT, FaultMode, GAP_BETWEEN_FAULTS, Scenario, pick};
 use fastrand::Rng;
 use std::time::Duration;
-
-/// The calls that a hung disk does not return from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Hang {
-    /// Syncs of the log, and reads and writes of segments.
-    Everything,
-    SegmentWrites,
-}
 
 impl Scenario {
     /// Returns the seed's cluster and matches, with disks that hang as the only faults. In half of

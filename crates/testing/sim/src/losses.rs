@@ -7,25 +7,25 @@
 //! Other scenarios harm any number of disks, and their operator gives up whatever the hosts ask for.
 //! No command excuses a turn that changes.
 
-use crate::backups::Rollback;
 use crate::census::Census;
+use crate::clock::ms;
 use crate::disk::{Damage, Files};
-use crate::event_queue::ms;
-use crate::fault::Fault;
-use crate::machine::{Machine, node};
+use crate::fault::Harm;
+use crate::machine::Machine;
 use crate::net::MachineState;
 use crate::sim::Sim;
 use crate::tally;
-use ironfield_core_host::{Call, SegmentId, Stored, contents};
-use ironfield_protocol::{FoundingId, GroupId, Time};
-use std::collections::{BTreeMap, BTreeSet};
+use crate::wire::node;
+use ironfield_core_host::{Call, Stored, contents};
+use ironfield_protocol::{FoundingId, GroupId};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// How long after the faults the operator leaves a group standing, in case it goes on unasked.
-const ORDERS_AFTER: Duration = ms(6000);
+const COMMANDS_AFTER: Duration = ms(6000);
 
-/// Each order starts a survey again, so it is not repeated sooner than this.
-const ORDERS_EVERY: Duration = ms(8000);
+/// Each command starts a survey again, so it is not repeated sooner than this.
+const COMMANDS_EVERY: Duration = ms(8000);
 
 /// When the matches are ended, and how long after the faults a run lasts at least and at most.
 const END_AFTER: Duration = ms(10_000);
@@ -35,52 +35,6 @@ const RUN_MAX: Duration = ms(150_000);
 /// A room that no seat confirms is held for ten minutes. From this long after the faults they are skipped.
 const SKIP_AFTER: Duration = ms(50_000);
 const SKIP_MAX: Duration = Duration::from_secs(660);
-
-/// How much harm a scenario may do at once. Each includes those before it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Harm {
-    #[default]
-    OneDisk,
-    /// An operator accepts the loss of hosts that come back.
-    WrongOrders,
-    /// Any disk may be corrupted, beside the one that is harmed otherwise.
-    AnyCorruption,
-    /// Any disk may be wiped or rolled back too.
-    Anything,
-}
-
-impl Harm {
-    /// Whether this fault may strike while another disk is still being repaired.
-    pub(crate) fn allows(self, fault: Fault) -> bool {
-        match fault {
-            Fault::BitRot | Fault::Damage(Damage::Corruption) | Fault::Swap(Damage::Corruption) => {
-                self >= Harm::AnyCorruption
-            }
-            Fault::Damage(_) | Fault::Swap(_) => self == Harm::Anything,
-            _ => false,
-        }
-    }
-}
-
-#[derive(Default)]
-pub struct Losses {
-    /// The groups of which corruption has destroyed an entry that no other disk had.
-    pub sole_copies: BTreeSet<GroupId>,
-    /// The disks that have started with nothing to show that they are old, since the cell was whole.
-    pub hidden: Vec<Rollback>,
-    /// Set once a host has started on a disk from before its cell used format 2.
-    pub has_restored_format_1: bool,
-    /// Set once the cell's founding is on no disk but those of `written_off`. The cell is then founded
-    /// anew, and knows no earlier key.
-    pub is_cell_erased: bool,
-    /// The hosts that `accept-loss` or `init` has let the cell go on without.
-    pub written_off: BTreeSet<usize>,
-    /// Set once `init` has been given. It gives up keys, and no turn.
-    pub are_keys_given_up: bool,
-    /// For each match, the segments that were on no disk when a client was last told so.
-    segments: BTreeMap<usize, BTreeSet<SegmentId>>,
-    next_orders: Time,
-}
 
 fn entries(files: &Files) -> BTreeSet<Stored> {
     files.log.iter().flat_map(|batch| contents(&batch.bytes)).collect()
@@ -103,7 +57,7 @@ impl Sim<'_> {
                     && (entry.is_checkpoint || it.index >= entry.index)
             })
         };
-        // A group that never got beyond its founding has nothing to lose.
+        // A group that never got beyond its bootstrap has nothing to lose.
         let has_begun = |group| before.union(&left).any(|it| it.group == group && it.index > 1);
         let lost = before.difference(&left).filter(|it| !is_compacted(it) && has_begun(it.group));
         self.world.operator.losses.sole_copies.extend(lost.map(|entry| entry.group));
@@ -164,8 +118,8 @@ impl Sim<'_> {
 
     fn accept_damage(&mut self, groups: BTreeSet<GroupId>) {
         let (now, losses) = (self.world.events.now, &mut self.world.operator.losses);
-        if !groups.is_empty() && now >= losses.next_orders {
-            losses.next_orders = now + ORDERS_EVERY;
+        if !groups.is_empty() && now >= losses.next_commands {
+            losses.next_commands = now + COMMANDS_EVERY;
             self.world.oracle.tally.add(tally::GROUPS_STOPPED, groups.len() as u64);
             groups.into_iter().for_each(|it| self.call_at_every_host(Call::AcceptDamage(it)));
         }
@@ -175,7 +129,7 @@ impl Sim<'_> {
     /// and every match must end, be cut off and resumed, or be reported as lost.
     pub fn accept_whatever_is_lost(&mut self, problem: Option<String>) {
         let (now, hosts) = (self.world.events.now, self.world.scenario.hosts);
-        if now > self.heal_at + ORDERS_AFTER {
+        if now > self.heal_at + COMMANDS_AFTER {
             self.accept_damage(self.world.operator.groups_with_a_loss());
             if let Some(at) = self.world.operator.awaits_init(&self.machines[..hosts]) {
                 self.world.operator.losses.are_keys_given_up = true;
@@ -203,7 +157,7 @@ impl Sim<'_> {
         if now > self.heal_at + RUN_MIN {
             self.matchmakers.iter_mut().for_each(|it| it.follow_up(&mut self.world));
         }
-        let undone = problem.or_else(|| self.unfinished_match());
+        let undone = problem.or_else(|| self.unfinished_match()).or_else(|| self.health_problem());
         let may_be_held = !self.world.oracle.causes.rolled_back.is_empty();
         if may_be_held && now > self.heal_at + SKIP_AFTER && self.world.skipped < SKIP_MAX {
             self.skip_time(ms(10_000));

@@ -3,57 +3,16 @@
 //!
 //! A cut link loses nothing by itself. It holds packets back until it heals or one end gives up.
 
-use crate::event_queue::{Event, EventQueue, ms};
-use ironfield_core_host::PeerChannel;
+use crate::clock::ms;
+use crate::event_queue::{Event, EventQueue};
+use crate::wire::{MACHINES_MAX, OUTSIDE, Owner, Socket};
 use ironfield_protocol::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// The most machines in a run: sixteen hosts and a gateway.
-pub const MACHINES_MAX: usize = 17;
-
-/// The place of all the bots, which is treated as one more machine when links are cut.
-pub const OUTSIDE: usize = MACHINES_MAX;
-
 /// A connection between servers that has carried nothing for this long is dropped, as the real
 /// keepalive would drop it.
 const KEEPALIVE: Duration = Duration::from_secs(3);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Owner {
-    /// The host on this machine, as a peer of another.
-    Peer(usize, PeerChannel),
-    /// The host on this machine, serving an edge.
-    Host(usize),
-    /// The edge on this machine, towards a host.
-    Upstream(usize),
-    /// The edge on this machine, serving a client.
-    Edge(usize),
-    Bot(usize),
-}
-
-impl Owner {
-    pub fn place(self) -> usize {
-        match self {
-            Owner::Peer(at, _) | Owner::Host(at) | Owner::Upstream(at) | Owner::Edge(at) => at,
-            Owner::Bot(_) => OUTSIDE,
-        }
-    }
-}
-
-/// One end of a connection. The dialler's end has an even number, and the other end has the next.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Socket(pub usize);
-
-impl Socket {
-    pub fn peer_socket(self) -> Socket {
-        Socket(self.0 ^ 1)
-    }
-
-    pub fn is_dialler(self) -> bool {
-        self.0.is_multiple_of(2)
-    }
-}
 
 pub enum Packet {
     Opened,

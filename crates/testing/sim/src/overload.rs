@@ -7,92 +7,25 @@
 //!
 //! Only edges are short of anything. Hosts, and their packets, have all that they need.
 
-use crate::bot::Behaviour;
+use crate::clock::ms;
 use crate::datagram::Transport;
-use crate::event_queue::ms;
 use crate::fault::{Fault, Planned, Target};
-use crate::net::MACHINES_MAX;
+use crate::load::{Capacity, MEASURED, Overload, RECOVER_WITHIN, Resource};
+use crate::roles::Behaviour;
 use crate::scenario::{FaultMode, MatchPlan, Scenario, pick};
 use crate::sim::Sim;
 use fastrand::Rng;
 use ironfield_core_host::Config;
 use ironfield_protocol::{CellId, MatchSpec, NodeId, Time};
-use std::ops::Range;
 use std::time::Duration;
 
-pub const RECOVER_WITHIN: Duration = Duration::from_secs(10);
-
-/// Every match is under way by the start of this span, and capacity is limited from its end.
-const MEASURED: Range<Duration> = ms(5000)..ms(8000);
 const OVERLOAD_FROM: Duration = ms(10_000);
 /// How long the promises about time are checked after the recovery.
 const JUDGED_FOR: Duration = ms(4000);
 
-/// A link queues this much, and drops whatever else it is given.
-const LINK_QUEUE: Duration = ms(100);
-
 /// The longest that a joining client may go without a turn, a snapshot or a new dial. An edge gives
 /// up on it after half of this, but its `Bye` may be late or lost.
 const JOIN_STUCK_MAX: Duration = Duration::from_secs(10);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Resource {
-    Processor,
-    Packets,
-}
-
-#[derive(Clone, Debug)]
-pub struct Overload {
-    pub resource: Resource,
-    pub during: Range<Duration>,
-    /// The need as a multiple of the capacity, during the overload and on either side of it.
-    pub peak: f64,
-    pub usual: f64,
-}
-
-/// What each machine has used, and what it now has.
-#[derive(Default)]
-pub struct Capacity {
-    /// Until the end of [`MEASURED`], each machine's processor seconds and packets in that span.
-    work_s: [f64; MACHINES_MAX],
-    packets: [f64; MACHINES_MAX],
-    is_measuring: bool,
-    /// How many times its usual cost each task takes, if the processor is limited.
-    slowdown: Option<f64>,
-    packet_time: Duration,
-    link_free_at: [Time; MACHINES_MAX],
-}
-
-impl Capacity {
-    /// Returns how long some work takes now, which takes `cost` on a machine with no limit.
-    pub fn time_for(&mut self, machine: usize, cost: Duration) -> Duration {
-        if self.is_measuring {
-            self.work_s[machine] += cost.as_secs_f64();
-        }
-        self.slowdown.map_or(cost, |slowdown| cost.mul_f64(slowdown))
-    }
-
-    /// Returns when a packet has passed its machine's link, or `None` if the link's queue is full.
-    pub fn pass_link(&mut self, machine: usize, sent_at: Time) -> Option<Time> {
-        self.packets[machine] += f64::from(self.is_measuring);
-        let free_at = &mut self.link_free_at[machine];
-        (*free_at - sent_at <= LINK_QUEUE).then(|| {
-            *free_at = sent_at.max(*free_at) + self.packet_time;
-            *free_at
-        })
-    }
-
-    fn set_load(&mut self, resource: Resource, load: f64) {
-        let span_s = (MEASURED.end - MEASURED.start).as_secs_f64();
-        let busiest = |used: &[f64]| used.iter().copied().fold(0.0, f64::max) / span_s;
-        match resource {
-            Resource::Processor => self.slowdown = Some(load / busiest(&self.work_s)),
-            Resource::Packets => {
-                self.packet_time = Duration::from_secs_f64(load / busiest(&self.packets));
-            }
-        }
-    }
-}
 
 impl Scenario {
     /// Three edges with about a hundred clients each, which are overloaded for up to 16 s while

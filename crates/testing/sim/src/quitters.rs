@@ -1,32 +1,17 @@
 //! Duels whose players quit, come back, finish and lie on cue, between their official's orders.
 
-use crate::bot::Behaviour;
+use crate::clock::ms;
 use crate::datagram::Transport;
-use crate::event_queue::ms;
-use crate::official::OfficialStep;
+use crate::roles::{Behaviour, Move, OfficialStep};
 use crate::scenario::Scenario;
-use crate::sim::{Sim, World};
+use crate::sim::Sim;
+use crate::world::World;
 use fastrand::Rng;
 use ironfield_protocol::Seat;
 use std::time::Duration;
 
 /// An edge learns that a game has closed its UDP socket only from this long a silence.
 const UDP_SILENCE: Duration = Duration::from_secs(15);
-
-/// Something that a player does at a step of its match's script.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Move {
-    /// It closes its game. The step lasts until the seat is dropped.
-    Vanish,
-    /// It starts its game again.
-    Return,
-    /// It gives its outcome.
-    Finish,
-    /// The step lasts until the seat has left, unless the match is paused.
-    Leave,
-    /// It reports false hashes for turns that do not exist yet.
-    Guess,
-}
 
 impl World<'_> {
     /// The least time from when a player closes its game until its seat may be dropped.

@@ -6,15 +6,15 @@
 //! its disk current. Killing, draining, freezing or cutting off a host never brings that about.
 
 use crate::census::Census;
+use crate::clock::ms;
 use crate::disk::Damage;
-use crate::event_queue::ms;
-use crate::fault::{DRAIN_TIME, Fault, Planned, Target, Undo};
-use crate::losses::Harm;
-use crate::machine::{Machine, machine_of, node};
+use crate::fault::{DRAIN_TIME, Fault, Harm, Planned, Target, Undo};
+use crate::machine::Machine;
 use crate::net::MachineState;
 use crate::scenario::{FaultMode, Scenario};
 use crate::sim::Sim;
 use crate::tally;
+use crate::wire::{machine_of, node};
 use fastrand::Rng;
 use ironfield_core_host::Call;
 use ironfield_protocol::Time;
@@ -58,15 +58,6 @@ impl Scenario {
             faults.push(Planned { at, lasts, target: any_replica(rng), fault });
         }
     }
-}
-
-#[derive(Default)]
-pub struct Need {
-    /// When the last reboot that has begun will stop its host. A cell looks whole until then.
-    last_reboot_at: Time,
-    for_accept_loss: bool,
-    /// A script has had the loss accepted. That must be enough, whatever happens afterwards.
-    was_met: bool,
 }
 
 impl Sim<'_> {
@@ -154,10 +145,11 @@ impl Sim<'_> {
             && !Census::take(hosts).is_founded()
         {
             self.world.oracle.tally.add(tally::CALLS_FOR_INIT, 1);
-            // A cell whose working disks have all been erased asks for the order just as a new one does.
+            // A cell whose working disks have all been erased asks for the command just as a new one does.
             self.world.operator.losses.are_keys_given_up |= self.world.scenario.harm
                 == Harm::Anything
                 && self.world.oracle.has_seen_a_key_group();
+            self.world.builds.founder = Some(at);
             self.call_as_operator(at, Call::Init);
             // A founder whose disk is full holds the others up until it is stopped.
             if self.machines[0].lasting_fault == Some(Fault::DiskFull) {

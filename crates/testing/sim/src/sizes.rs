@@ -1,6 +1,7 @@
 //! Matches of one seat, and of many, in which somebody is always slow, silent or lying.
 
-use crate::bot::Behaviour::{self, *};
+use crate::roles::Behaviour;
+use crate::roles::Behaviour::*;
 use crate::scenario::{Scenario, pick};
 use fastrand::Rng;
 use ironfield_protocol::format::Format;

@@ -4,38 +4,19 @@
 //! A build is known here by the newest format that it speaks. The newest build of all speaks
 //! [`Format::REHEARSAL`], which differs from every real format by a command and a checkpoint field.
 
-use crate::event_queue::ms;
+use crate::clock::ms;
 use crate::fault::{Fault, Planned, Target};
 use crate::machine::Machine;
-use crate::net::{MACHINES_MAX, MachineState};
+use crate::net::MachineState;
 use crate::oracle::Oracle;
 use crate::scenario::{FaultMode, Scenario};
 use crate::sim::Sim;
 use crate::tally;
+use crate::wire::MACHINES_MAX;
+use crate::world::Builds;
 use fastrand::Rng;
 use ironfield_protocol::format::{Format, Unreadable};
 use std::collections::BTreeSet;
-
-/// What has been seen of the machines' builds, from outside their cores.
-pub struct Builds {
-    /// The build that each machine runs, or last ran.
-    running: [Format; MACHINES_MAX],
-    /// The build that each machine will run from its next start on.
-    installed: [Format; MACHINES_MAX],
-    /// The newest build that each machine has ever run.
-    ever_run: [Format; MACHINES_MAX],
-    /// The newest format that each host has adopted, and that any host has used.
-    adopted: [Format; MACHINES_MAX],
-    pub in_use: Format,
-    /// The build that the cell is founded with, whose format it takes up at once.
-    first: Format,
-    /// The format that each host found on its disk at its last start, as adopted already.
-    restored: [Format; MACHINES_MAX],
-    /// Whether each machine has ever had a frame from each other one.
-    has_heard: [[bool; MACHINES_MAX]; MACHINES_MAX],
-    /// The hosts whose loss has been accepted, which hold no format back.
-    pub written_off: BTreeSet<usize>,
-}
 
 impl Builds {
     pub fn new(first: Format) -> Builds {
@@ -51,6 +32,7 @@ impl Builds {
             restored: adopted,
             has_heard: Default::default(),
             written_off: BTreeSet::new(),
+            founder: None,
         }
     }
 
@@ -108,10 +90,13 @@ impl Builds {
     /// Checks that a format is first used only once all those hosts have adopted it.
     pub fn on_used(&mut self, machine: usize, format: Format, oracle: &mut Oracle) {
         if format > self.in_use {
-            let is_due = self.have_all_reached(machine, &self.adopted, format);
+            let reached =
+                if self.founder == Some(machine) { &self.ever_run } else { &self.adopted };
+            let is_due = self.have_all_reached(machine, reached, format);
             oracle.expect("formats", is_due, || format!("format {format} was used too soon"));
             oracle.tally.add(tally::FORMATS_ACTIVATED, (format > self.first).into());
-            self.in_use = format;
+            oracle.allow_postmortems();
+            (self.in_use, self.founder) = (format, None);
         }
     }
 

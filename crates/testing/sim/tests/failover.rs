@@ -157,3 +157,28 @@ fn a_drain_on_slow_disks_and_links_leaves_time_to_spare() {
         assert!(late <= 170, "{late} ms at step {step}");
     }
 }
+
+/// Returns how many drains were allowed and refused. One that was allowed must not make a turn late.
+fn ask_to_drain_the_leader(hosts: usize, earlier: Planned, at: u64) -> (u64, u64) {
+    let total = sweep(hosts, 4, |cell, _| {
+        (cell.fault_mode, cell.edges) = (FaultMode::OneAtATime, vec![hosts]);
+        cell.config.replace_after = ms(4000);
+        cell.faults = vec![earlier, fault(at, Fault::AskToDrain, LEADER, 500)];
+        cell.heal_at = ms(at + 4000);
+    });
+    (total.get("drains allowed"), total.get("drains refused"))
+}
+
+#[test]
+fn a_drain_is_refused_beside_a_dead_host_until_that_is_back_or_replaced() {
+    let killed_for = |lasts| fault(4000, Fault::Kill, FOLLOWER, lasts);
+    assert_eq!(ask_to_drain_the_leader(3, killed_for(60_000), 12_000), (0, 4));
+    assert_eq!(ask_to_drain_the_leader(3, killed_for(3000), 12_000), (4, 0));
+    assert_eq!(ask_to_drain_the_leader(4, killed_for(60_000), 7000), (0, 4));
+    assert_eq!(ask_to_drain_the_leader(4, killed_for(60_000), 16_000), (4, 0));
+}
+
+#[test]
+fn a_drain_is_refused_while_another_host_drains() {
+    assert_eq!(ask_to_drain_the_leader(3, fault(5000, Fault::Drain, FOLLOWER, 500), 5100), (0, 4));
+}

@@ -126,8 +126,13 @@ fn matches_of_one_seat_and_of_many_keep_every_promise() {
 fn hosts_are_decommissioned_and_their_ids_used_again_amid_other_faults() {
     let mut total = play("plain,departures", 0..20);
     total.merge(&play("churn,departures", 0..10));
-    for what in ["ids used again", "removals of silent hosts", "removed hosts started on old disks"]
-    {
+    for what in [
+        "drains allowed",
+        "drains refused",
+        "ids used again",
+        "removals of silent hosts",
+        "removed hosts started on old disks",
+    ] {
         assert!(total.get(what) > 0, "{total}");
     }
 }

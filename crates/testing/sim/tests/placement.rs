@@ -1,4 +1,4 @@
-//! A faulty host costs only itself: the others go on recovering, founding groups and taking
+//! A faulty host costs only itself: the others go on recovering, bootstrapping groups and taking
 //! matches.
 
 mod script;
@@ -67,7 +67,7 @@ fn a_replacement_that_is_no_longer_needed_is_abandoned_though_neither_host_keeps
 
 #[test]
 fn matches_are_created_while_one_host_of_three_is_out_for_good() {
-    cov_mark::check!(founded_with_an_absent_voter);
+    cov_mark::check!(bootstrapped_with_an_absent_voter);
     for out in [Fault::PowerLoss, Fault::DiskFull, Fault::Undiallable, Fault::IsolateFromServers] {
         sweep(3, 3, |cell, host| {
             cell.config.rooms_per_group = 1;
@@ -88,7 +88,7 @@ fn a_new_cell_whose_third_host_never_came_up_needs_init_and_no_accepted_loss() {
 
 #[test]
 fn a_group_founded_by_two_outlives_its_founder_before_the_third_has_heard_of_it() {
-    cov_mark::check!(founded_with_an_absent_voter);
+    cov_mark::check!(bootstrapped_with_an_absent_voter);
     let tally = sweep(3, 6, |cell, _| {
         (cell.matches, cell.edges) = (vec![duel_created_at(3000)], vec![3]);
         let third_is_out = fault(2000, Fault::IsolateFromServers, Target::Machine(2), 4000);
@@ -99,7 +99,7 @@ fn a_group_founded_by_two_outlives_its_founder_before_the_third_has_heard_of_it(
 
 #[test]
 fn a_group_founded_by_two_gets_its_third_copy_and_then_outlives_its_founder() {
-    cov_mark::check!(founded_with_an_absent_voter);
+    cov_mark::check!(bootstrapped_with_an_absent_voter);
     for out in [Fault::PowerLoss, Fault::DiskFull, Fault::Undiallable] {
         sweep(3, 4, |cell, _| {
             (cell.matches, cell.config.compact_every) = (vec![duel_created_at(3000)], ms(700));
@@ -113,7 +113,7 @@ fn a_group_founded_by_two_gets_its_third_copy_and_then_outlives_its_founder() {
 /// The third voter has nothing, so together with a wiped second it must not pass for a majority.
 #[test]
 fn a_group_founded_by_two_waits_for_its_founder_if_the_other_is_wiped() {
-    cov_mark::check!(founded_with_an_absent_voter);
+    cov_mark::check!(bootstrapped_with_an_absent_voter);
     for damage in [Damage::Wipe, Damage::Rollback] {
         sweep(3, 6, |cell, _| {
             cell.matches = vec![duel_created_at(3000)];

@@ -51,9 +51,9 @@ fn a_key_group_whose_founding_was_cut_short_does_not_displace_the_one_in_use() {
     cov_mark::check!(register_of_another_cell_ignored);
     // The others found a key group without their founder only once its loss is accepted, or after
     // `init`. Otherwise they must wait for it.
-    let orders = [(Fault::AcceptLoss, FOUNDER), (Fault::Init, Target::Machine(1))];
-    let orders = orders.map(|(order, target)| Some(fault(1500, order, target, 0)));
-    for taken_for_lost in [None].into_iter().chain(orders) {
+    let commands = [(Fault::AcceptLoss, FOUNDER), (Fault::Init, Target::Machine(1))];
+    let commands = commands.map(|(command, target)| Some(fault(1500, command, target, 0)));
+    for taken_for_lost in [None].into_iter().chain(commands) {
         let tally = sweep(4, 30, |cell, _| {
             let created = |at: u64| MatchPlan { created_at: ms(5000 + 25 * at), ..duel(10) };
             cell.matches = (0..20).map(created).collect();

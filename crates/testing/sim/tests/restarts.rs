@@ -122,7 +122,7 @@ fn a_founding_that_a_restart_cut_short_does_not_wait_for_the_dead_host() {
         let frozen_at = if step < 4 { 5990 } else { 6152 + step % 8 };
         cell.config.rooms_per_group = 1;
         cell.matches.extend(vec![MatchPlan { created_at: ms(6000), ..duel(10) }; 6]);
-        // B founds groups, and C dies with the invitations unread.
+        // B bootstraps groups, and C dies with the invitations unread.
         cell.faults = vec![
             fault(3000, Fault::Destroy, A, 0),
             fault(frozen_at, Fault::Freeze, C, 300),
@@ -217,7 +217,7 @@ fn a_loss_is_accepted_once_however_often_the_survivors_lose_power() {
 fn a_leader_that_was_taken_for_lost_with_its_follower_plays_on_when_it_is_heard_again() {
     cov_mark::check!(incarnation_was_superseded);
     let tally = sweep(5, 8, |cell, step| {
-        (cell.edges, cell.harm) = (vec![5], Harm::WrongOrders);
+        (cell.edges, cell.harm) = (vec![5], Harm::WrongCommands);
         if step >= 4 {
             cell.config.failure_timeout = ironfield_core_host::FAILURE_TIMEOUT_MAX;
         }
@@ -236,7 +236,7 @@ fn a_leader_that_was_taken_for_lost_with_its_follower_plays_on_when_it_is_heard_
 fn a_match_is_cut_off_and_resumed_when_two_of_its_three_hosts_are_lost() {
     cov_mark::check!(group_sealed);
     let tally = sweep(5, 12, |cell, step| {
-        cell.harm = Harm::WrongOrders;
+        cell.harm = Harm::WrongCommands;
         cell.config.compact_every = ms(700);
         cell.edges = vec![5];
         let (first, second) = (replica(step as usize % 3), replica((step as usize + 1) % 3));

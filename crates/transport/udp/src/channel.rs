@@ -2,6 +2,7 @@
 //! is the same code at both ends, and knows nothing of keys or addresses.
 
 use crate::Closed;
+use crate::ends::Side;
 use crate::loss::{LossCounter, Losses};
 use crate::receiver::{BUFFER_KEPT, Receiver};
 use crate::redundancy::{PathHistory, Supply};
@@ -44,29 +45,6 @@ const STRANGER_BYTES_MAX: usize = 2048;
 /// A server's window for a client that uploads. That allows an upload 1 MB/s at a round trip of
 /// 250 ms. A window takes memory only while bytes wait in it.
 const WIDE_WINDOW: usize = 256 << 10;
-
-/// Which end of a connection a channel is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Side {
-    /// The end that dialled.
-    Client,
-    /// The end that accepted.
-    Server,
-}
-
-impl Side {
-    /// How many unread bytes this end accepts at first. A client's window fits its socket's default buffer,
-    /// and allows 1.2 MB/s at a round trip of 80 ms. A server's holds two chunks of a snapshot.
-    fn window(self) -> usize {
-        if self == Side::Client { 96 << 10 } else { 32 << 10 }
-    }
-
-    /// How long this end may delay an acknowledgement. That is long enough for it to ride on a
-    /// client's next input or hash report, or on a server's next turn.
-    fn ack_delay(self) -> Duration {
-        Duration::from_millis(if self == Side::Client { 1000 } else { 120 })
-    }
-}
 
 /// A packet that a channel has decided to send.
 pub(crate) struct Draft {

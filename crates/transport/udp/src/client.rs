@@ -1,8 +1,9 @@
 //! The client's end of one connection.
 
 use crate::Closed;
-use crate::channel::{Channel, Side};
+use crate::channel::Channel;
 use crate::cipher::{Cipher, Direction, Initiator};
+use crate::ends::Side;
 use crate::wire::{
     self, Body, ConnectionId, HandshakeRequest, HandshakeResponse, KeyHint, PACKET_MAX, Packet,
     Token,

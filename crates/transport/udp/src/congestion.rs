@@ -19,6 +19,8 @@ const MILLISECOND: u64 = 1_000_000;
 pub struct RoundTrip {
     smoothed: u64,
     least: u64,
+    /// Falls at once to a lower sample, and rises slowly. A queue delays every packet, and jitter only some.
+    floor: u64,
     latest: u64,
     variation: u64,
     is_latest_new: bool,
@@ -30,6 +32,7 @@ impl RoundTrip {
         RoundTrip {
             smoothed: first,
             least: first,
+            floor: first,
             latest: first,
             variation: first / 4,
             is_latest_new: false,
@@ -41,6 +44,7 @@ impl RoundTrip {
         (self.least, self.latest, self.is_latest_new) = (self.least.min(sample), sample, true);
         self.variation = (self.variation * 3 + self.smoothed.abs_diff(sample)) / 4;
         self.smoothed = (self.smoothed * 7 + sample) / 8;
+        self.floor = sample.min((self.floor * 7 + sample) / 8);
     }
 
     pub fn smoothed(&self) -> Duration {
@@ -63,7 +67,7 @@ impl RoundTrip {
 
     /// Whether packets are waiting on the way, by more than jitter would explain.
     pub fn shows_a_queue(&self) -> bool {
-        self.smoothed > self.least + (self.least / 4).max(GRANULARITY)
+        self.floor > self.least + (self.least / 4).max(GRANULARITY)
     }
 
     /// How long to wait for an immediate acknowledgement before probing.
@@ -103,9 +107,13 @@ impl Window {
         }
     }
 
-    pub fn lost(&mut self, now: Time, sent: Time) {
+    /// Shrinks the window. On a path that shows no queue it keeps what a new connection may send,
+    /// since random loss and reordering would otherwise leave too little for a large match's turns.
+    pub fn lost(&mut self, now: Time, sent: Time, path: &RoundTrip) {
         if Some(sent) > self.recovered {
-            self.threshold = (self.bytes * 7 / 10).max(WINDOW_MIN);
+            let least =
+                if path.shows_a_queue() { WINDOW_MIN } else { self.bytes.min(WINDOW_FIRST) };
+            self.threshold = (self.bytes * 7 / 10).max(least);
             (self.bytes, self.recovered) = (self.threshold, Some(now));
         }
     }

@@ -15,6 +15,8 @@ mod channel;
 mod cipher;
 mod client;
 mod congestion;
+pub mod copies;
+mod ends;
 mod loss;
 mod packet_size;
 mod receiver;
@@ -27,32 +29,16 @@ mod x25519;
 
 pub use cipher::public_key;
 pub use client::Client;
-pub use server::{
-    Batch, Caller, Ends, Event, Handle, Outgoing, Pacing, Server, ServerConfig, Sink,
-};
+pub use ends::Closed;
+pub use server::interface::{Ends, Event, Handle, ServerConfig};
+pub use server::{Batch, Caller, Outgoing, Pacing, Server, Sink};
 pub use wire::{PACKET_MAX, ROUTED_KIND, SHARD_OFFSET};
-
-/// Why a connection is over. Bytes that had arrived in order can still be read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Closed {
-    /// One end closed the connection on purpose.
-    #[error("the connection was closed")]
-    Finished,
-    /// The server no longer knows the connection, for example because it has restarted.
-    #[error("the server no longer knows this connection")]
-    Reset,
-    /// The other end was silent for too long.
-    #[error("the other end was silent for too long")]
-    TimedOut,
-    /// The other end broke the protocol.
-    #[error("the other end broke the datagram protocol")]
-    Violation,
-}
 
 /// The layer below the encryption, exported for the fuzzer. Random bytes would never get past the
 /// authentication tag.
 #[doc(hidden)]
 pub mod fuzzing {
-    pub use crate::channel::{Channel, Side};
+    pub use crate::channel::Channel;
+    pub use crate::ends::Side;
     pub use crate::wire::Body;
 }

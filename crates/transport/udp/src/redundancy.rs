@@ -18,7 +18,7 @@
 //!
 //! `journal/bytes.md` compares this with the alternatives.
 
-use crate::channel::Side;
+use crate::ends::Side;
 use ironfield_protocol::Time;
 use std::time::Duration;
 
@@ -117,12 +117,16 @@ impl PathHistory {
     pub fn on_arrival(&mut self, now: Time, number: u32, newest: u32) {
         match self.missing.take() {
             Some((missing, _)) if missing == number => {}
-            Some((_, lost_at)) if lost_at <= now => self.lossy_until = now + LOSSY_FOR,
+            Some((_, lost_at)) if lost_at <= now => self.on_loss(now),
             still_missing => self.missing = still_missing,
         }
         if number.saturating_sub(newest) > 1 {
             self.missing.get_or_insert((number - 1, now + REORDERING_MAX));
         }
+    }
+
+    pub fn on_loss(&mut self, now: Time) {
+        self.lossy_until = now + LOSSY_FOR;
     }
 
     /// Notes whether the other end says that it has lately missed a packet.

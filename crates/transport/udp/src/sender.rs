@@ -18,15 +18,15 @@ use std::time::Duration;
 
 /// The most bytes that a packet may hold if it repeats earlier ones. With more than this
 /// unacknowledged, the sender also asks for immediate acknowledgements.
-const REPEAT_MAX: u64 = 512;
+pub const REPEAT_MAX: u64 = 512;
 
 /// How long after a packet its duplicate is sent. The gap makes it less likely that one burst of
 /// loss takes both.
-const DUPLICATE_AFTER: Duration = Duration::from_millis(12);
+pub const DUPLICATE_AFTER: Duration = Duration::from_millis(12);
 
 /// The longest burst of which every packet is duplicated, and not only the last. That covers a turn of a
 /// large match, and leaves out a download.
-const DUPLICATED_BURST_MAX: u64 = 4 * PACKET_MAX as u64;
+pub const DUPLICATED_BURST_MAX: u64 = 4 * PACKET_MAX as u64;
 
 /// The wait between probes doubles until it reaches this.
 const PROBE_INTERVAL_MAX_NS: u64 = 2_000_000_000;
@@ -308,7 +308,7 @@ impl Sender {
             && let Some(flight) = self.flights.pop_front()
         {
             self.in_flight -= flight.cost();
-            self.window.lost(now, flight.sent);
+            self.window.lost(now, flight.sent, &self.round_trip);
             self.packet_size.lost(now, flight.len());
             self.lost.push_back(flight.bytes());
             self.time_loss();

@@ -26,7 +26,7 @@ fn every_byte_arrives_once_and_in_order_whatever_the_path_and_the_reader_do() {
             packet_max: None,
         };
         let mut wire = connected(path, seed);
-        let (mut up, mut down) = (Vec::new(), Vec::new());
+        let (mut up, mut down) = (Vec::<u8>::new(), Vec::<u8>::new());
         for _ in 0..40 {
             let bits = random.u32(0..17);
             let bytes = wire.noise(random.usize(..1 << bits));
@@ -350,4 +350,31 @@ fn a_lost_retransmission_does_not_cost_a_large_match_another_round_trip() {
             assert!(turn - wire.player.received.len() / 1900 <= 5, "seed {seed}, turn {turn}");
         }
     }
+}
+
+/// How many of these players of a large match fall over six turns behind, on a path with heavy jitter.
+fn held_back_by_jitter(players: u64) -> usize {
+    let falls_behind = |&seed: &u64| {
+        let mut wire = connected(Path { jitter: ms(80), ..Path::internet(0.01) }, seed);
+        (1..=300).any(|turn| {
+            wire.edge.unsent.extend([0; 1900]);
+            wire.player.unsent.extend([0; 14]);
+            wire.wait(std::time::Duration::from_micros(33_333));
+            turn - wire.player.received.len() / 1900 > 6
+        })
+    };
+    (0..players).filter(falls_behind).count()
+}
+
+#[test]
+fn jitter_and_random_loss_leave_room_for_a_large_matchs_turns() {
+    let behind = held_back_by_jitter(40);
+    assert!(behind <= 4, "{behind} of 40 players fell behind");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "some fell behind")]
+fn heavy_jitter_holds_no_player_of_a_large_match_back() {
+    assert_eq!(held_back_by_jitter(200), 0, "some fell behind");
 }

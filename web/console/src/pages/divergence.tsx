@@ -14,27 +14,12 @@ import {
 } from "../format.js";
 import { useFetched } from "../hooks.js";
 import { Action, Badge, Card, Empty, Facts, Heading, Problem } from "../parts/basics.js";
-import type { MatchStatus, SeatSet } from "../wire.js";
+import type { DivergenceReport, MatchStatus, SideReport } from "../wire.js";
 import { useMatch } from "./match.js";
 
 const REFRESH_MS = 2000;
 
 /** The answer to `GET /v1/matches/{id}/divergences/{turn}`. */
-export interface DivergenceReport {
-  turn: number;
-  state_turn: number | null;
-  first_differing_part: string | null;
-  differing_parts: string[];
-  sides: Side[];
-}
-
-interface Side {
-  hash: string;
-  seats: SeatSet;
-  parts: { seats: SeatSet; hashes: { name: string; hash: string }[] } | null;
-  state: { len: number } | null;
-}
-
 export function DivergencePage({ id, turn }: { id: string; turn: number }) {
   const { value: match, error } = useMatch(id);
   const isOfficial = useMayManageMatches();
@@ -92,7 +77,7 @@ function SideCard({
 }: {
   match: MatchStatus;
   report: DivergenceReport;
-  side: Side;
+  side: SideReport;
 }) {
   const seats = seatsIn(side.seats);
   const everyone = report.sides.flatMap((it) => seatsIn(it.seats));
@@ -118,7 +103,7 @@ function SideCard({
   );
 }
 
-function sideName(side: Side): string {
+function sideName(side: SideReport): string {
   const seats = seatsIn(side.seats);
   return seats.length > 4 ? plural(seats.length, "seat") : sentence(seatList(seats));
 }
@@ -135,7 +120,7 @@ function Parts({ report: { sides, differing_parts, turn } }: { report: Divergenc
     );
   }
   const names = [...new Set(speaking.flatMap((side) => side.parts!.hashes.map((it) => it.name)))];
-  const hashOf = (side: Side, name: string) =>
+  const hashOf = (side: SideReport, name: string) =>
     side.parts!.hashes.find((it) => it.name === name)?.hash ?? "missing";
   return (
     <Card

@@ -115,7 +115,7 @@ function Live({ live }: { live: LiveMatch }) {
 function Battle({ live }: { live: LiveMatch }) {
   const [{ seat }, world] = [live.pass, live.scene()?.world];
   const frame = () => (live.advance(), live.scene());
-  const setUp = (field: Field) => seat !== null && field.control(seat, (order) => live.give(order));
+  const setUp = (field: Field) => seat !== null && field.control(seat, (move) => live.give(move));
   return (
     <>
       <div class="field">

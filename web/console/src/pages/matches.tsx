@@ -90,8 +90,13 @@ function Pages({ search, phase, cursors, setCursors }: Position) {
  */
 const REQUESTS_PER_PAGE_MAX = 16;
 
-async function loadPage(search: string, phase: string, after: string): Promise<MatchPage> {
-  const page: MatchPage = { matches: [], next: after, unreachable: [], unreachable_cells: [] };
+async function loadPage(search: string, phase: string, after: string) {
+  const page: Omit<MatchPage, "leaderless_groups"> = {
+    matches: [],
+    next: after,
+    unreachable: [],
+    unreachable_cells: [],
+  };
   for (let asked = 0; asked < REQUESTS_PER_PAGE_MAX; asked++) {
     // One more than fits shows whether there is a next page.
     const missing = PAGE_ROWS + 1 - page.matches.length;
@@ -122,7 +127,7 @@ function Pips({ room }: Pick<MatchStatus, "room">) {
   );
 }
 
-export function MatchTable({ matches }: { matches: MatchStatus[] }) {
+function MatchTable({ matches }: { matches: MatchStatus[] }) {
   const mayWatch = useMayManageMatches();
   return (
     <div class="matches">

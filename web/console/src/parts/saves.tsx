@@ -4,7 +4,7 @@ import { get, post } from "../api.js";
 import { useMayManageMatches } from "../cell.js";
 import { count, matchName, shortId } from "../format.js";
 import { useFetched } from "../hooks.js";
-import type { MatchStatus, Relative } from "../wire.js";
+import type { Created, Forks, MatchStatus } from "../wire.js";
 import { Action, Card, Table } from "./basics.js";
 
 const REFRESH_MS = 10_000;
@@ -26,18 +26,14 @@ export function ForkMatch({ match }: { match: MatchStatus }) {
     if (answer === undefined) return;
     if (!/^\d*$/.test(answer)) throw new Error("the turns must be a whole number");
     const body = answer ? { turns: Number(answer) } : {};
-    const { status } = await post<{ status: MatchStatus }>(`/v1/matches/${match.id}/fork`, body);
+    const { status } = await post<Created>(`/v1/matches/${match.id}/fork`, body);
     location.hash = `#/matches/${status.id}`;
   };
   return <Action run={fork}>Fork</Action>;
 }
 
 export function Family({ match: { id, parent } }: { match: MatchStatus }) {
-  const listed = useFetched(
-    () => get<{ forks: Relative[] }>(`/v1/matches/${id}/forks`),
-    [id],
-    REFRESH_MS,
-  );
+  const listed = useFetched(() => get<Forks>(`/v1/matches/${id}/forks`), [id], REFRESH_MS);
   const relatives = [...(parent ? [parent] : []), ...(listed.value?.forks ?? [])];
   if (relatives.length === 0) return null;
   return (

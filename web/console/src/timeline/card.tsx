@@ -7,10 +7,10 @@ import { count, plural, SEATS_LISTED, sum } from "../format.js";
 import { useFetched } from "../hooks.js";
 import { Badge, Card, Empty, SeatName, Table } from "../parts/basics.js";
 import { isOver, type MatchStatus } from "../wire.js";
+import type { RoomStall, SeatConnection, SeatSpan, SeatTimeline, Timeline } from "../wire.js";
 import { duration, roomFindings, seatFindings, timeOfDay, TRANSPORTS } from "./findings.js";
 import { SAMPLE_MS, usualRoundTripMs, type Finding } from "./findings.js";
-import { lengthMs, type Connection, type Period, type SeatTimeline } from "./wire.js";
-import type { Span, Stall, Timeline } from "./wire.js";
+import { lengthMs, type Period } from "./period.js";
 
 const REFRESH_MS = 5000;
 const FINDINGS_LISTED = 6;
@@ -177,7 +177,7 @@ function Caption({ name, children }: { name: ComponentChildren; children: Compon
   );
 }
 
-function StallMarks({ stalls, place }: { stalls: Stall[]; place: Place }) {
+function StallMarks({ stalls, place }: { stalls: RoomStall[]; place: Place }) {
   return stalls.map((it) => (
     <i
       class="bad"
@@ -196,17 +196,17 @@ interface SeatProps {
   periodMs: number;
 }
 
-const describe = (it: Connection) => `Node ${it.edge} · ${TRANSPORTS[it.transport]}`;
+const describe = (it: SeatConnection) => `Node ${it.edge} · ${TRANSPORTS[it.transport]}`;
 
 /** A connection may have lasted until just before its next sample, or the next connection. */
-function shownFor(connection: Connection, { connections }: SeatTimeline): Period {
+function shownFor(connection: SeatConnection, { connections }: SeatTimeline): Period {
   const next = connections[connections.indexOf(connection) + 1]?.from_unix_ms ?? Infinity;
   return { ...connection, until_unix_ms: Math.min(connection.until_unix_ms + SAMPLE_MS, next) };
 }
 
 function SeatTrack({ seat, line, player, place, fullMs, periodMs }: SeatProps) {
   const [isOpen, setOpen] = useState(false);
-  const bar = (tone: string, span: Span, share: number) =>
+  const bar = (tone: string, span: SeatSpan, share: number) =>
     share > 0 && (
       <i class={tone} style={{ ...place(span), height: `${100 * Math.min(share, 1)}%` }} />
     );
@@ -249,7 +249,7 @@ function SeatTable({ line, periodMs }: { line: SeatTimeline; periodMs: number })
     at: it.from_unix_ms,
     cells: <td colSpan={4}>{words}</td>,
   });
-  const figures = (it: Span) => [
+  const figures = (it: SeatSpan) => [
     it.round_trip_ms === null ? "–" : `${it.round_trip_ms} ms`,
     it.loss_percent === null ? "–" : `${it.loss_percent}%`,
     it.lag_max_turns * periodMs > 0 ? duration(it.lag_max_turns * periodMs) : "–",

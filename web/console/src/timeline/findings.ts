@@ -1,13 +1,8 @@
 // Says in words what a timeline shows, and what probably caused it.
 
 import { plural, sum } from "../format.js";
-import {
-  lengthMs,
-  type Connection,
-  type Period,
-  type SeatTimeline,
-  type Timeline,
-} from "./wire.js";
+import type { SeatConnection, SeatTimeline, Timeline } from "../wire.js";
+import { lengthMs, type Period } from "./period.js";
 
 export interface Finding {
   cause: "Servers" | "Player's line" | "Player's device";
@@ -24,7 +19,13 @@ const NOTICED_LAG_MS = 1000;
 /** A line is sampled this often, so the signs of a stall may lie this long after it. */
 export const SAMPLE_MS = 5000;
 
-export const TRANSPORTS = { udp: "UDP", tls: "TLS", websocket: "WebSocket", tcp: "TCP" };
+export const TRANSPORTS = {
+  udp: "UDP",
+  tls: "TLS",
+  websocket: "WebSocket",
+  tcp: "TCP",
+  webtransport: "WebTransport",
+};
 
 export const timeOfDay = (unixMs: number): string => new Date(unixMs).toLocaleTimeString("en-GB");
 
@@ -75,7 +76,7 @@ export function seatFindings(who: string, seat: SeatTimeline, periodMs: number):
   return [edgeStalls(who, seat), own, lag, longPath(who, seat)].filter((it) => it !== undefined);
 }
 
-function connectionAt(seat: SeatTimeline, unixMs: number): Connection | undefined {
+function connectionAt(seat: SeatTimeline, unixMs: number): SeatConnection | undefined {
   return seat.connections.findLast((it) => it.from_unix_ms <= unixMs);
 }
 

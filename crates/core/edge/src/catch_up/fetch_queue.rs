@@ -2,7 +2,7 @@
 //! at a time, because live turns share the upstream connection and would wait behind the answers.
 
 use crate::ConnId;
-use crate::upstream::connection::ANSWER_TIMEOUT;
+use crate::timeouts::ANSWER_TIMEOUT;
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{PackedDigest, Time, TurnNumber};
 use rustc_hash::FxHashMap;
@@ -104,12 +104,11 @@ impl FetchQueue {
     pub fn next(
         &mut self,
         now: Time,
-        limited: bool,
         is_open: impl Fn(FeedId) -> bool,
         is_present: impl Fn(Asker) -> bool,
     ) -> Option<ToHost<'static>> {
         for (queue, urgency) in self.queues.iter_mut().zip(URGENCIES) {
-            while !limited || queue.in_flight.len() < IN_FLIGHT_MAX[urgency as usize] {
+            while queue.in_flight.len() < IN_FLIGHT_MAX[urgency as usize] {
                 let Some(fetch) = queue.waiting.pop_front() else { break };
                 if is_open(fetch.feed()) && queue.known[&fetch].is_none_or(&is_present) {
                     queue.in_flight.push((fetch, now));

@@ -21,7 +21,7 @@ const NEAR_TURNS: TurnNumber = 30;
 
 /// How long a query may go unanswered before it is repeated. A host normally answers within about a
 /// second, which leaves time for the second answer before the joiner is sent to another edge.
-const ASK_AGAIN_AFTER: Duration = crate::upstream::connection::ANSWER_TIMEOUT;
+const ASK_AGAIN_AFTER: Duration = crate::timeouts::ANSWER_TIMEOUT;
 
 /// The least time between two `Confirm`s of one feed. Each costs its group a sync.
 const CONFIRM_SPACING: Duration = Duration::from_millis(50);

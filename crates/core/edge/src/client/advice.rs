@@ -4,9 +4,7 @@
 //! Advice costs no write of its own. It goes with a client's next one after each change.
 
 use crate::Edge;
-use ironfield_protocol::client::ServerMessage;
-use ironfield_protocol::{NodeId, Time, frame};
-use std::collections::{BTreeMap, BTreeSet};
+use ironfield_protocol::Time;
 use std::time::Duration;
 
 /// How long the edge counts as congested after it was last short of time.
@@ -17,38 +15,6 @@ const SUSPECTED_FOR: Duration = Duration::from_secs(15);
 
 /// How long after that suspicion the node's clients may still be calling.
 const CROWD_EXPECTED_FOR: Duration = Duration::from_secs(2);
-
-#[derive(Default)]
-pub struct Advice {
-    is_congested: bool,
-    down: BTreeSet<NodeId>,
-    /// How often those have changed. A new connection has heard of no change.
-    changes: u32,
-    congested_until: Time,
-    suspected_at: BTreeMap<NodeId, Time>,
-}
-
-impl Advice {
-    pub fn note_suspect(&mut self, now: Time, node: NodeId) {
-        self.suspected_at.insert(node, now);
-    }
-
-    pub fn is_short_of_time(&self, now: Time) -> bool {
-        now < self.congested_until
-    }
-
-    pub fn changes(&self) -> u32 {
-        self.changes
-    }
-
-    /// Appends the advice to `out`, unless the client has `heard` of its last change.
-    pub fn put_if_new(&self, heard: &mut u32, out: &mut Vec<u8>) {
-        if std::mem::replace(heard, self.changes) != self.changes {
-            let down = self.down.iter().copied().collect();
-            frame::put(out, &ServerMessage::Advice { is_congested: self.is_congested, down });
-        }
-    }
-}
 
 impl Edge {
     /// Tells the edge that its thread has not caught up with its work for a good while.

@@ -1,8 +1,8 @@
 //! The state of one client connection: who is on it, and what it is to be sent next.
 
-use crate::client::advice::Advice;
-use crate::client::lines::Line;
-use crate::client::standby::Standby;
+use crate::client::current_advice::Advice;
+use crate::client::line::Line;
+use crate::client::standby_state::Standby;
 use crate::client::unsaved::Unsaved;
 use crate::feed::{Feed, FeedKey};
 use crate::overload::capacity::Claim;
@@ -21,7 +21,7 @@ pub struct Conn {
     pub state: ConnState,
     pub has_socket: bool,
     /// Whether it has ever been given a place as a player, a spectator or a standby.
-    pub was_admitted: bool,
+    pub has_joined: bool,
     /// The first bytes of a frame whose rest has not arrived yet.
     pub partial: Vec<u8>,
     /// Encoded messages other than turns and snapshots. They go at the front of the next write.
@@ -46,7 +46,7 @@ pub enum ConnState {
         /// How much longer than usual it may take to show a ticket, because its path is long.
         allowance: Duration,
     },
-    Admitted(Client),
+    Joined(Client),
     Standby(Standby),
     /// A `Bye` is waiting at the end of its notices, and has not been written yet.
     Closing,
@@ -57,10 +57,10 @@ pub enum ConnState {
     },
 }
 
-/// A lingering connection. Those that were never admitted sort first, and then the oldest.
+/// A lingering connection. Those that never joined sort first, and then the oldest.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub struct Lingerer {
-    pub was_admitted: bool,
+    pub has_joined: bool,
     pub since: Time,
     pub id: ConnId,
 }
@@ -191,7 +191,7 @@ impl Conn {
     pub fn new(now: Time, socket: SocketKind) -> Conn {
         Conn {
             has_socket: socket == SocketKind::Dedicated,
-            was_admitted: false,
+            has_joined: false,
             state: ConnState::Unauthenticated { since: now, allowance: Duration::ZERO },
             partial: Vec::new(),
             notices: Vec::new(),
@@ -220,19 +220,19 @@ impl Conn {
 
     pub fn client(&mut self) -> Option<&mut Client> {
         match &mut self.state {
-            ConnState::Admitted(client) => Some(client),
+            ConnState::Joined(client) => Some(client),
             _ => None,
         }
     }
 
     pub fn is_a_player(&self) -> bool {
-        matches!(self.state, ConnState::Admitted(Client { role: Role::Player(_), .. }))
+        matches!(self.state, ConnState::Joined(Client { role: Role::Player(_), .. }))
     }
 
     /// Whether it is a player whose window of reports is full, and which is left unread for that.
     pub fn awaits_receipt(&self) -> bool {
         match &self.state {
-            ConnState::Admitted(Client { role: Role::Player(player), .. }) => {
+            ConnState::Joined(Client { role: Role::Player(player), .. }) => {
                 player.unsaved.is_full()
             }
             _ => false,
@@ -241,13 +241,13 @@ impl Conn {
 
     /// Whether it has been told the latest advice, or wants none.
     pub fn has_heard(&self, advice: &Advice) -> bool {
-        let ConnState::Admitted(client) = &self.state else { return true };
+        let ConnState::Joined(client) = &self.state else { return true };
         client.advice_heard.is_none_or(|heard| heard == advice.changes())
     }
 
     pub fn rates(&self) -> Rates {
         match &self.state {
-            ConnState::Admitted(Client { role: Role::Player(_), .. }) => Rates::PLAYER,
+            ConnState::Joined(Client { role: Role::Player(_), .. }) => Rates::PLAYER,
             ConnState::Standby(standby) if standby.is_a_players() => Rates::PLAYER,
             _ => Rates::OTHER,
         }

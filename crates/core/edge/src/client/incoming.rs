@@ -3,7 +3,7 @@
 use crate::client::conn::{Client, Conn, ConnState, Role};
 use crate::client::greeting::Greeting;
 use crate::client::leaving::Disconnect;
-use crate::client::standby::Intent;
+use crate::client::standby_state::Intent;
 use crate::feed::Route;
 use crate::overload::scheduler::{Class, Work};
 use crate::{ConnId, Edge};
@@ -63,7 +63,7 @@ impl Edge {
         while let Some(conn) = self.conns.get_mut_quietly(id) {
             let frame_max = match conn.state {
                 ConnState::Unauthenticated { .. } => HELLO_FRAME_MAX,
-                ConnState::Admitted(_) | ConnState::Standby(_) => CLIENT_FRAME_MAX,
+                ConnState::Joined(_) | ConnState::Standby(_) => CLIENT_FRAME_MAX,
                 ConnState::Closing | ConnState::Lingering { .. } => return,
             };
             let outcome = match frame::take(&mut stream, frame_max) {
@@ -98,7 +98,7 @@ impl Edge {
         }
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
         match (message, &mut conn.state) {
-            (Ok(ClientMessage::Hello { .. }), ConnState::Admitted(_)) => {
+            (Ok(ClientMessage::Hello { .. }), ConnState::Joined(_)) => {
                 Err((CloseReason::Malformed, "a second Hello"))
             }
             (
@@ -132,7 +132,7 @@ impl Edge {
                 )),
             },
             (Err(_), _) => Err((CloseReason::Malformed, "a frame holds no valid message")),
-            (Ok(ClientMessage::Ping { token: SPEAKS_VERSION_2 }), ConnState::Admitted(client)) => {
+            (Ok(ClientMessage::Ping { token: SPEAKS_VERSION_2 }), ConnState::Joined(client)) => {
                 client.speaks_version_2 = true;
                 Ok(())
             }
@@ -146,7 +146,7 @@ impl Edge {
             (Ok(message), ConnState::Standby(_)) => self.on_standby_message(now, id, message),
             (
                 Ok(ClientMessage::Act(action)),
-                ConnState::Admitted(Client { role: Role::Player(player), .. }),
+                ConnState::Joined(Client { role: Role::Player(player), .. }),
             ) => {
                 if matches!(action, Action::Upload { .. }) && player.upload_bytes >= body.len() {
                     player.upload_bytes -= body.len();
@@ -173,26 +173,26 @@ impl Edge {
                     message @ (ClientMessage::Outcome(outcome)
                     | ClientMessage::EarlyOutcome(outcome)),
                 ),
-                ConnState::Admitted(Client { role: Role::Player(_), .. }),
+                ConnState::Joined(Client { role: Role::Player(_), .. }),
             ) => self.on_outcome(id, outcome, matches!(message, ClientMessage::EarlyOutcome(_))),
-            (Ok(ClientMessage::Loaded { turn }), ConnState::Admitted(client)) => {
+            (Ok(ClientMessage::Loaded { turn }), ConnState::Joined(client)) => {
                 (client.loaded, client.loaded_due) = (Some(turn), Time::ZERO);
                 Ok(())
             }
-            (Ok(ClientMessage::WantAdvice), ConnState::Admitted(client)) => {
+            (Ok(ClientMessage::WantAdvice), ConnState::Joined(client)) => {
                 client.advice_heard.get_or_insert(0);
                 Ok(())
             }
             (
                 Ok(ClientMessage::WantReceipts),
-                ConnState::Admitted(Client { role: Role::Player(player), .. }),
+                ConnState::Joined(Client { role: Role::Player(player), .. }),
             ) => {
                 player.wants_receipts = true;
                 Ok(())
             }
             (
                 Ok(ClientMessage::WantDeparture),
-                ConnState::Admitted(Client { role: Role::Player(player), .. }),
+                ConnState::Joined(Client { role: Role::Player(player), .. }),
             ) => {
                 player.wants_departure = true;
                 Ok(())
@@ -213,7 +213,7 @@ impl Edge {
 
     fn on_action(&mut self, now: Time, id: ConnId, action: Action) {
         let conn = self.conns.get_mut_quietly(id).expect("its bytes are being read");
-        let client = conn.client().expect("only admitted clients act");
+        let client = conn.client().expect("only clients that have joined act");
         let feed = &self.feeds[client.feed];
         let player = client.role.player().expect("only players act");
         let seat = player.seat;

@@ -1,4 +1,4 @@
-//! Admits a client that has sent `Hello`: checks its ticket, finds it a place and puts it on its feed.
+//! Accepts a client that has sent `Hello`: checks its ticket, finds it a place and puts it on its feed.
 
 use crate::client::conn::{Client, ConnState, Cursor, Player, Role};
 use crate::client::greeting::Greeting;
@@ -7,7 +7,7 @@ use crate::client::unsaved::Unsaved;
 use crate::feed::{Feed, FeedKey, FeedState};
 use crate::overload::capacity::{Claim, Kind, Verdict};
 use crate::overload::debts::Account;
-use crate::sweep::alive_after;
+use crate::timeouts::alive_after;
 use crate::{ConnId, Edge, PassUse};
 use ironfield_protocol::broadcast::EVERY_SNAPSHOT;
 use ironfield_protocol::client::{CloseReason, SUPERSEDED, Start};
@@ -31,7 +31,7 @@ impl Edge {
     /// What a connection is using its pass for, if it is a spectator or a standby.
     pub fn pass_use(&self, id: ConnId) -> Option<PassUse> {
         match &self.conns.get(id)?.state {
-            &ConnState::Admitted(Client { feed, role: Role::Spectator { view, .. }, .. }) => {
+            &ConnState::Joined(Client { feed, role: Role::Spectator { view, .. }, .. }) => {
                 Some(PassUse::View { match_id: self.feeds[feed].match_id, serial: view })
             }
             ConnState::Standby(standby) => Some(standby.pass_use()),
@@ -102,7 +102,7 @@ impl Edge {
             }
         };
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
-        conn.state = ConnState::Admitted(Client {
+        conn.state = ConnState::Joined(Client {
             claim,
             feed: key,
             since: now,
@@ -201,7 +201,7 @@ impl Edge {
         self.next_serial += 1;
         let is_short_of_memory = self.short_of_memory && kind != Kind::Player;
         match if is_short_of_memory { Verdict::Refuse } else { self.capacity.decide(claim) } {
-            Verdict::Admit => {}
+            Verdict::Accept => {}
             Verdict::Replace(victim) => {
                 self.disconnect(
                     now,
@@ -218,7 +218,7 @@ impl Edge {
             }
         }
         self.capacity.insert(claim, id);
-        self.conns.get_mut(id).expect("its bytes are being read").was_admitted = true;
+        self.conns.get_mut(id).expect("its bytes are being read").has_joined = true;
         Ok(claim)
     }
 

@@ -2,7 +2,7 @@
 
 use crate::client::conn::{ConnState, Role};
 use crate::overload::scheduler::{Class, Work};
-use crate::sweep::PING_MISSED_AFTER;
+use crate::timeouts::PING_MISSED_AFTER;
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::{CloseReason, ServerMessage};
 use ironfield_protocol::upstream::ToHost;
@@ -26,7 +26,7 @@ impl Edge {
         self.disconnect(now, id, CloseReason::Displaced, "");
     }
 
-    /// Asks every client to move to one of `edges`, and admits no more.
+    /// Asks every client to move to one of `edges`, and accepts no more.
     pub fn drain(&mut self, now: Time, edges: Vec<EdgeAddress>) {
         self.draining = true;
         let message = ServerMessage::Move { edges };
@@ -64,7 +64,7 @@ impl Edge {
             self.debts.close(account, conn.meter);
         }
         let client = match std::mem::replace(&mut conn.state, ConnState::Closing) {
-            ConnState::Admitted(client) => client,
+            ConnState::Joined(client) => client,
             ConnState::Unauthenticated { .. } => {
                 return self.gate.leave(now, id, &mut self.scheduler);
             }

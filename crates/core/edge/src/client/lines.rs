@@ -4,46 +4,17 @@
 //! every seat's ping, which goes out with the player's next turn. `journal/smoothness.md` has the reasons.
 
 use crate::client::conn::{Client, Role};
+use crate::client::line::Reading;
 use crate::feed::{FeedKey, FeedState};
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::Stall;
 use ironfield_protocol::format::Needs;
-use ironfield_protocol::line::{Endpoint, Sample};
+use ironfield_protocol::line::Sample;
 use ironfield_protocol::upstream::{FeedId, ToHost};
 use ironfield_protocol::{Seat, Time};
-use std::time::Duration;
 
 /// The most stalls that one player passes on between two samples. By then its minute is rough.
 const STALLS_PER_SAMPLE_MAX: u8 = 5;
-
-/// What a transport knows of one connection.
-#[derive(Clone, Copy, Debug)]
-pub struct Reading {
-    pub endpoint: Endpoint,
-    pub round_trip: Duration,
-    /// Its packets so far, and those of them that were lost. Both wrap around.
-    pub packets: u32,
-    pub lost: u16,
-}
-
-/// What an edge keeps of one player's line.
-#[derive(Default)]
-pub struct Line {
-    /// Whether it has asked for pings. Such a client reports its own stalls.
-    pub wants_pings: bool,
-    pub lag_turns: u16,
-    stalls: u8,
-    packets: u32,
-    lost: u16,
-}
-
-/// What an edge keeps of all its lines.
-#[derive(Default)]
-pub struct Lines {
-    /// The players that have been welcomed since the driver last asked.
-    pub newcomers: Vec<ConnId>,
-    is_short_of_packets: bool,
-}
 
 impl Edge {
     /// The connections to [sample](Edge::sample_line) at once, besides those whose time has come.

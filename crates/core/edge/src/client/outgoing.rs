@@ -9,7 +9,7 @@ use crate::client::conn::{Client, Conn, ConnState, Cursor, Lingerer, Role};
 use crate::feed::ring::PROMPT_WRITE_BYTES;
 use crate::feed::{Feed, FeedState};
 use crate::overload::scheduler::{Class, Work};
-use crate::sweep::{alive_after, silence_max};
+use crate::timeouts::{alive_after, silence_max};
 use crate::upstream::connection::Upstream;
 use crate::{ConnId, Edge, Task};
 use ironfield_protocol::broadcast::EVERY_SNAPSHOT;
@@ -123,7 +123,7 @@ impl Edge {
         out.clear();
         // The write would fail, so the client's last words are read first.
         let is_unread = |conn: &Conn| {
-            conn.has_hung_up && conn.is_readable && matches!(conn.state, ConnState::Admitted(_))
+            conn.has_hung_up && conn.is_readable && matches!(conn.state, ConnState::Joined(_))
         };
         if self.conns.get(id).is_some_and(is_unread) {
             return None;
@@ -135,7 +135,7 @@ impl Edge {
         if is_last {
             out.append(&mut conn.notices);
             conn.state = ConnState::Lingering { since: now };
-            self.lingering.insert(Lingerer { was_admitted: conn.was_admitted, since: now, id });
+            self.lingering.insert(Lingerer { has_joined: conn.has_joined, since: now, id });
         }
         self.settle(now, id);
         (!out.is_empty()).then_some(Task::Write { conn: id, is_last })
@@ -144,7 +144,7 @@ impl Edge {
     /// Appends a client's notices, and as much of its turns or its snapshot as `class` allows.
     fn fill(&mut self, now: Time, id: ConnId, class: Class, out: &mut Vec<u8>) {
         let Some(conn) = self.conns.get_mut(id) else { return };
-        let (ConnState::Admitted(client), None) = (&mut conn.state, conn.blocked_since) else {
+        let (ConnState::Joined(client), None) = (&mut conn.state, conn.blocked_since) else {
             return;
         };
         if !conn.notices.is_empty() {

@@ -9,19 +9,19 @@
 
 use crate::client::conn::ConnState;
 use crate::client::leaving::Disconnect;
+use crate::client::standby_state::{Active, Intent, Standby, Wanted};
 use crate::client::unsaved::Unsaved;
 use crate::feed::ring::PROMPT_WRITE_BYTES;
 use crate::feed::{FeedKey, FeedState};
-use crate::overload::capacity::{Claim, Kind};
+use crate::overload::capacity::Kind;
 use crate::overload::debts::Account;
 use crate::overload::scheduler::{Class, Work};
-use crate::sweep::{PLAYER_SILENT_FOR_MAX, SWEEP};
-use crate::{ConnId, Edge, PassUse};
+use crate::timeouts::SWEEP;
+use crate::{ConnId, Edge};
 use ironfield_protocol::client::{Action, ClientMessage, CloseReason, ServerMessage, Start};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::upstream::ToHost;
-use ironfield_protocol::{CellId, MatchId, NodeId, PassGeneration, Seat, Time, TurnNumber};
-use std::collections::BTreeMap;
+use ironfield_protocol::{MatchId, NodeId, Seat, Time, TurnNumber};
 use std::time::Duration;
 
 /// How long a standby stays on its match's feed after a suspicion or its last `Fetch`. By then the
@@ -42,80 +42,6 @@ const PUSH_REACHES_BACK: Duration = Duration::from_millis(400);
 /// How often an idle standby's match is asked whether it still exists and still takes the pass. The
 /// question is put by opening the match's feed for a moment.
 const CHECK_EVERY: Duration = Duration::from_secs(60);
-
-/// Why a client keeps a standby at this edge.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Intent {
-    /// In case its first connection fails. Such a standby is kept however busy the edge is, since
-    /// it costs almost nothing, and its client would answer a refusal with another handshake.
-    Failover,
-    /// To move here soon, because this is its home. That must wait until the edge is keeping up.
-    Return,
-}
-
-/// All of the edge's standbys.
-#[derive(Default)]
-pub struct Standbys {
-    /// The standby that is using each ticket. A ticket is good for one standby at a time.
-    pub by_pass: BTreeMap<(MatchId, Grant, PassGeneration), ConnId>,
-    /// When this edge last began to push turns to the standbys of each node's players.
-    pushed_at: BTreeMap<NodeId, Time>,
-}
-
-pub struct Standby {
-    pub claim: Claim,
-    match_id: MatchId,
-    grant: Grant,
-    generation: PassGeneration,
-    /// The node of the player's first connection, if the player takes pushed turns.
-    primary: Option<NodeId>,
-    /// The first turn that has not been sent, so that asking twice costs nothing.
-    next: TurnNumber,
-    intent: Intent,
-    check_at: Time,
-    active: Option<Box<Active>>,
-}
-
-impl Standby {
-    /// Whether its ticket is for a seat. A spectator's standby has a spectator's rate and priority.
-    pub fn is_a_players(&self) -> bool {
-        matches!(self.grant, Grant::Seat(_))
-    }
-
-    /// Until when it needs no visit, if it is idle and its match is in this edge's cell, `home`.
-    pub fn settled_until(&self, heard_at: Time, home: CellId) -> Option<Time> {
-        (self.active.is_none() && self.intent == Intent::Failover && self.match_id.cell() == home)
-            .then(|| self.check_at.min(heard_at + PLAYER_SILENT_FOR_MAX))
-    }
-
-    pub fn pass_use(&self) -> PassUse {
-        let Standby { match_id, grant, generation, .. } = *self;
-        PassUse::Standby { match_id, grant, generation }
-    }
-}
-
-/// What a standby has only while it is on its match's feed.
-struct Active {
-    feed: FeedKey,
-    seat: Seat,
-    wanted: Wanted,
-    since: Time,
-    /// When the suspicion or the last `Fetch` came.
-    renewed_at: Time,
-    /// The inputs and reports that are not saved yet. They are forwarded again if the leader changes.
-    unsaved: Unsaved,
-    /// Whether a copy has found those full, after which no more are forwarded.
-    has_lost_a_copy: bool,
-}
-
-/// The turns that an active standby is sent.
-#[derive(Clone, Copy)]
-enum Wanted {
-    /// The last few and all that follow. The edge can only guess which of them the player lacks.
-    Pushed,
-    /// Those that the player has asked for, which end before this one.
-    Until(TurnNumber),
-}
 
 impl Edge {
     /// Takes a connection whose first message was `Standby` or `Return`.

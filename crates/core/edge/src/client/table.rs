@@ -2,7 +2,7 @@
 
 use crate::ConnId;
 use crate::client::conn::{Client, Conn, ConnState};
-use crate::client::standby::Standby;
+use crate::client::standby_state::Standby;
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::Time;
 

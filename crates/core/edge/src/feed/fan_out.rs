@@ -4,30 +4,10 @@
 //! [settled](crate::settled) seat only has its cursor moved. Any other is given a write of its own.
 
 use crate::feed::FeedKey;
-use crate::overload::scheduler::{Class, Work};
-use crate::{ConnId, Edge, SeatWrite, Settings, Task};
+use crate::overload::scheduler::{Class, TURN_WAIT_MAX, Work};
+use crate::timeouts::SWEEP;
+use crate::{Edge, SeatWrite, Task};
 use ironfield_protocol::{Seat, Time};
-
-/// A task takes no more seats once its writes add up to this much, so that it is short even if the
-/// turns are long.
-const TASK_BYTES: usize = 128 * 1024;
-
-/// The writes of one [`Task::WriteEach`].
-#[derive(Default)]
-pub struct FanOut {
-    writes: Vec<SeatWrite>,
-    bytes: usize,
-    /// Whether the advice has changed since the present room's last turn.
-    has_advice: bool,
-    /// The players that need a write of their own, and its deadline.
-    apart: Vec<(ConnId, Time)>,
-}
-
-impl FanOut {
-    fn is_full(&self, settings: &Settings) -> bool {
-        self.writes.len() >= settings.seats_per_task || self.bytes >= TASK_BYTES
-    }
-}
 
 impl Edge {
     /// Replaces `writes` with those of the [`Task::WriteEach`] that has just been given out.
@@ -149,5 +129,25 @@ impl Edge {
         }
         self.settle_feed(key);
         None
+    }
+}
+
+impl Edge {
+    /// Whether a feed's newest turn should wait for the next. One that came late goes at once.
+    pub(crate) fn holds_for_a_pair(&self, now: Time, key: FeedKey) -> bool {
+        let feed = &self.feeds[key];
+        now < self.pairing.until
+            // Half of the feeds write in each period.
+            && (feed.head as usize + key.0).is_multiple_of(2)
+            && feed.period() <= TURN_WAIT_MAX
+            && feed.lateness < SWEEP
+            && feed.next_turn_due().is_some()
+    }
+
+    /// Lets a held turn go if the next has not come in time. The sweep calls this.
+    pub(crate) fn release_held_turn(&mut self, now: Time, key: FeedKey) {
+        if self.feeds[key].held_since.is_some_and(|since| now - since >= TURN_WAIT_MAX) {
+            self.pass_on_newest_turn(now, key);
+        }
     }
 }

@@ -2,12 +2,15 @@
 //! match. It outlives any one leader or upstream connection.
 
 pub mod fan_out;
+mod key;
 mod punctuality;
 pub mod ring;
 mod seats;
 mod table;
+pub(crate) mod writes;
 
-pub use table::{FeedKey, Feeds};
+pub use key::FeedKey;
+pub use table::Feeds;
 
 use crate::ConnId;
 use crate::catch_up::snapshot_lookups::SnapshotLookups;

@@ -2,14 +2,12 @@
 
 use super::{Feed, FeedState, Route};
 use crate::catch_up::snapshot_lookups::SnapshotLookups;
+use crate::feed::key::FeedKey;
 use ironfield_protocol::upstream::FeedId;
 use ironfield_protocol::{CellId, GroupId, MatchId, NodeId, Time};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use std::collections::BTreeMap;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FeedKey(pub usize);
 
 /// All of the edge's feeds, which can be found by key, by match, or by the id that a host knows.
 #[derive(Default)]

@@ -37,7 +37,7 @@ impl Claim {
 }
 
 pub enum Verdict {
-    Admit,
+    Accept,
     /// The client may come in once the connection named here has been disconnected.
     Replace(ConnId),
     Refuse,
@@ -72,7 +72,7 @@ impl Pool {
         let (all, share) = (self.len(), self.share());
         let watching = self.players + self.spectators.len();
         let victim = match kind {
-            Kind::Standby if self.lends_to_standbys && all < self.max => return Verdict::Admit,
+            Kind::Standby if self.lends_to_standbys && all < self.max => return Verdict::Accept,
             Kind::SpectatorStandby if all >= share => None,
             Kind::Standby if all >= share => newest(&self.spectator_standbys),
             Kind::Spectator if watching >= share => None,
@@ -81,7 +81,7 @@ impl Pool {
                     .into_iter()
                     .find_map(newest)
             }
-            _ => return Verdict::Admit,
+            _ => return Verdict::Accept,
         };
         victim.map_or(Verdict::Refuse, Verdict::Replace)
     }
@@ -115,9 +115,9 @@ impl Capacity {
         if claim.is_udp_standby() {
             return self.udp_standbys.decide(kind);
         }
-        let by_sockets = if has_socket { self.with_sockets.decide(kind) } else { Verdict::Admit };
+        let by_sockets = if has_socket { self.with_sockets.decide(kind) } else { Verdict::Accept };
         match (by_sockets, self.all.decide(kind)) {
-            (Verdict::Admit, verdict) | (_, verdict @ Verdict::Refuse) => verdict,
+            (Verdict::Accept, verdict) | (_, verdict @ Verdict::Refuse) => verdict,
             // Evicting a client that has a socket frees a place under both limits.
             (verdict, _) => verdict,
         }
@@ -171,16 +171,16 @@ mod tests {
     #[test]
     fn an_edge_that_is_full_of_players_still_takes_their_standbys_over_udp_but_not_without_end() {
         let mut capacity = Capacity::new(&Settings { clients_max: 20, ..Settings::default() });
-        let mut admitted = |kind, has_socket| {
+        let mut accepted = |kind, has_socket| {
             let claims = (0..100).map(|serial| Claim { kind, has_socket, serial });
-            let admit = |claim| {
-                let fits = matches!(capacity.decide(claim), Verdict::Admit);
+            let accept = |claim| {
+                let fits = matches!(capacity.decide(claim), Verdict::Accept);
                 fits.then(|| capacity.insert(claim, ConnId(0)))
             };
-            claims.filter_map(admit).count()
+            claims.filter_map(accept).count()
         };
-        assert_eq!(admitted(Kind::Player, false), 20);
-        assert_eq!(admitted(Kind::Standby, true) + admitted(Kind::SpectatorStandby, false), 0);
-        assert_eq!(admitted(Kind::Standby, false), 25);
+        assert_eq!(accepted(Kind::Player, false), 20);
+        assert_eq!(accepted(Kind::Standby, true) + accepted(Kind::SpectatorStandby, false), 0);
+        assert_eq!(accepted(Kind::Standby, false), 25);
     }
 }

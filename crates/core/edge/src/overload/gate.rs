@@ -1,4 +1,4 @@
-//! The admission gate holds every connection that has not shown a ticket yet, on every transport.
+//! The gate holds every connection that has not shown a ticket yet, on every transport.
 //!
 //! Anybody can make an edge do a handshake, so the gate shares both time and places by address:
 //!
@@ -32,7 +32,7 @@ struct Place {
     source: Source,
     arrived: Time,
     /// Its key in its address's `waiting` or `idle`.
-    order: u64,
+    number: u64,
 }
 
 /// The connections in the gate that come from one address.
@@ -45,8 +45,8 @@ struct Address {
     reads_without_ticket: usize,
     /// Whether it has held a place since the last sweep.
     is_recent: bool,
-    /// The order of the first place that it has held since it was last forgotten.
-    first_order: u64,
+    /// The number of the first place that it has held since it was last forgotten.
+    first_number: u64,
 }
 
 impl Address {
@@ -55,7 +55,7 @@ impl Address {
     }
 
     fn rank(&self, source: Source) -> Rank {
-        Rank { places: self.len(), seniority: Reverse(self.first_order), source }
+        Rank { places: self.len(), seniority: Reverse(self.first_number), source }
     }
 }
 
@@ -80,7 +80,7 @@ pub struct Gate {
     addresses: BTreeMap<Source, Address>,
     verified: Half,
     unverified: Half,
-    next_order: u64,
+    next_number: u64,
 }
 
 impl Gate {
@@ -91,21 +91,21 @@ impl Gate {
     /// Gives a place to a connection that called at `arrived`. Returns false, and gives none, if
     /// its address is at its limit.
     pub fn enter(&mut self, arrived: Time, conn: ConnId, source: Source) -> bool {
-        let (source, order) = (subscriber(source), self.take_order());
+        let (source, number) = (subscriber(source), self.take_number());
         let address = self
             .addresses
             .entry(source)
-            .or_insert_with(|| Address { first_order: order, ..Address::default() });
+            .or_insert_with(|| Address { first_number: number, ..Address::default() });
         if address.waiting.len() >= WAITING_PER_ADDRESS_MAX {
             return false;
         }
         let half = if source.is_verified { &mut self.verified } else { &mut self.unverified };
         half.ranks.remove(&address.rank(source));
-        address.idle.insert(order, conn);
+        address.idle.insert(number, conn);
         address.is_recent = true;
         half.ranks.insert(address.rank(source));
         half.places += 1;
-        self.places.insert(conn, Place { source, arrived, order });
+        self.places.insert(conn, Place { source, arrived, number });
         true
     }
 
@@ -129,11 +129,11 @@ impl Gate {
 
     /// Puts a connection that has bytes to be read at the back of its address's queue.
     pub fn queue_read(&mut self, now: Time, conn: ConnId, scheduler: &mut Scheduler) {
-        let order = self.take_order();
+        let number = self.take_number();
         let Some((place, address)) = self.find(conn) else { return };
-        if address.idle.remove(&place.order).is_some() {
-            place.order = order;
-            address.waiting.insert(order, conn);
+        if address.idle.remove(&place.number).is_some() {
+            place.number = number;
+            address.waiting.insert(number, conn);
             let source = place.source;
             self.schedule_first(now, source, scheduler);
         }
@@ -141,11 +141,11 @@ impl Gate {
 
     /// Notes that the connection is being read, and schedules the next one from its address.
     pub fn begin_read(&mut self, now: Time, conn: ConnId, scheduler: &mut Scheduler) {
-        let order = self.take_order();
+        let number = self.take_number();
         let Some((place, address)) = self.find(conn) else { return };
-        if address.waiting.remove(&place.order).is_some() {
-            place.order = order;
-            address.idle.insert(order, conn);
+        if address.waiting.remove(&place.number).is_some() {
+            place.number = number;
+            address.idle.insert(number, conn);
             address.reads_without_ticket += 1;
             let source = place.source;
             self.schedule_first(now, source, scheduler);
@@ -165,13 +165,13 @@ impl Gate {
 
     /// Frees the connection's place, if it has one.
     pub fn leave(&mut self, now: Time, conn: ConnId, scheduler: &mut Scheduler) {
-        let Some(Place { source, order, .. }) = self.places.remove(&conn) else { return };
+        let Some(Place { source, number, .. }) = self.places.remove(&conn) else { return };
         let address = self.addresses.get_mut(&source).expect("an address outlives its places");
         let half = if source.is_verified { &mut self.verified } else { &mut self.unverified };
         half.ranks.remove(&address.rank(source));
         half.places -= 1;
-        address.waiting.remove(&order);
-        address.idle.remove(&order);
+        address.waiting.remove(&number);
+        address.idle.remove(&number);
         if address.len() > 0 {
             half.ranks.insert(address.rank(source));
         }
@@ -203,9 +203,9 @@ impl Gate {
         Some((place, address))
     }
 
-    fn take_order(&mut self) -> u64 {
-        self.next_order += 1;
-        self.next_order
+    fn take_number(&mut self) -> u64 {
+        self.next_number += 1;
+        self.next_number
     }
 }
 

@@ -7,10 +7,7 @@
 //! But it delays half of all commands by a period, which is far worse than a short queue. So a thread that is
 //! only busy for a moment, as in a failover, works its queue off instead (`journal/traced-bursts.md`).
 
-use crate::Edge;
-use crate::feed::FeedKey;
-use crate::overload::scheduler::{Class, Scheduler, TURN_WAIT_MAX};
-use crate::sweep::SWEEP;
+use crate::overload::scheduler::{Class, Scheduler};
 use ironfield_protocol::Time;
 use std::ops::Range;
 use std::time::Duration;
@@ -35,7 +32,7 @@ const PAIRS_FOR: Range<Duration> = Duration::from_millis(250)..Duration::from_se
 pub struct Pairing {
     backlog: Option<Backlog>,
     lasts: Duration,
-    until: Time,
+    pub(crate) until: Time,
 }
 
 /// An unbroken run of time slices that have left turns unwritten.
@@ -76,31 +73,12 @@ impl Pairing {
     }
 }
 
-impl Edge {
-    /// Whether a feed's newest turn should wait for the next. One that came late goes at once.
-    pub(crate) fn holds_for_a_pair(&self, now: Time, key: FeedKey) -> bool {
-        let feed = &self.feeds[key];
-        now < self.pairing.until
-            // Half of the feeds write in each period.
-            && (feed.head as usize + key.0).is_multiple_of(2)
-            && feed.period() <= TURN_WAIT_MAX
-            && feed.lateness < SWEEP
-            && feed.next_turn_due().is_some()
-    }
-
-    /// Lets a held turn go if the next has not come in time. The sweep calls this.
-    pub(crate) fn release_held_turn(&mut self, now: Time, key: FeedKey) {
-        if self.feeds[key].held_since.is_some_and(|since| now - since >= TURN_WAIT_MAX) {
-            self.pass_on_newest_turn(now, key);
-        }
-    }
-}
-
 #[test]
 fn a_thread_is_behind_once_its_queue_is_long_and_not_while_it_is_short() {
+    use crate::feed::FeedKey;
     use crate::overload::scheduler::Work;
     for (queued_slices, is_behind) in [(5, false), (12, true)] {
-        let (mut pairing, mut scheduler) = (Pairing::default(), Scheduler::new(true));
+        let (mut pairing, mut scheduler) = (Pairing::default(), Scheduler::default());
         for slice in 0..50 {
             let now = Time::ZERO + Duration::from_millis(6 * slice as u64);
             scheduler.push(

@@ -154,8 +154,6 @@ struct Queued {
 
 #[derive(Default)]
 pub struct Scheduler {
-    /// Whether all work shares one queue. That is done only to measure what the classes gain.
-    ignores_classes: bool,
     queues: [Queue; Class::ALL.len()],
     queued_by_conn: Vec<Queued>,
     queued_by_feed: Vec<Queued>,
@@ -178,10 +176,6 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    pub fn new(has_priorities: bool) -> Scheduler {
-        Scheduler { ignores_classes: !has_priorities, ..Scheduler::default() }
-    }
-
     /// Queues work that has been waiting since `since`, unless it is in that class already.
     /// Work that turns out to be needless is harmless.
     ///
@@ -276,7 +270,7 @@ impl Scheduler {
     }
 
     fn queue(&mut self, class: Class) -> &mut Queue {
-        &mut self.queues[if self.ignores_classes { 0 } else { class as usize }]
+        &mut self.queues[class as usize]
     }
 
     /// A thread that loses its core comes back to find its slice over. On a contended core that happens
@@ -369,7 +363,7 @@ mod tests {
     }
 
     fn with_backlog(classes: &[(Class, u64)]) -> Scheduler {
-        let mut scheduler = Scheduler::new(true);
+        let mut scheduler = Scheduler::default();
         for &(class, since) in classes {
             (0..20).for_each(|conn| scheduler.push(class, Work::Write(ConnId(conn)), at(since)));
         }
@@ -395,7 +389,7 @@ mod tests {
     /// The thread is full of overdue turns, and a crowd of spectators is waiting to catch up.
     #[test]
     fn every_overdue_class_is_served_and_overdue_turns_keep_seven_eighths() {
-        let mut scheduler = Scheduler::new(true);
+        let mut scheduler = Scheduler::default();
         let mut served = Vec::new();
         for ms in (2000..2240).step_by(6) {
             for class in &Class::ALL[1..] {
@@ -412,7 +406,7 @@ mod tests {
     #[test]
     fn a_thread_that_shares_its_core_still_serves_overdue_work() {
         for tasks_at_a_time in [10, 25, 30, 32, 40] {
-            let (mut scheduler, mut now) = (Scheduler::new(true), at(2000));
+            let (mut scheduler, mut now) = (Scheduler::default(), at(2000));
             let mut served = Vec::new();
             for task in 1..=6000 {
                 scheduler.push(Class::Turn, Work::Write(ConnId(0)), now);

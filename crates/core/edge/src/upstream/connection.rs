@@ -2,14 +2,13 @@
 //! host to learn whether it still answers.
 
 use crate::catch_up::fetch_queue::FetchQueue;
-use crate::upstream::slow_path::Path;
+use crate::timeouts::{ANSWER_TIMEOUT, PING_EVERY, SLOW_ROUND_TRIP};
+use crate::upstream::path::Path;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::{EDGE_HEARTBEAT_INTERVAL, ToHost};
 use ironfield_protocol::{CellId, MatchId, Time, frame};
 use std::time::Duration;
-
-pub const PING_EVERY: Duration = Duration::from_millis(150);
 
 /// The same for another cell's host that carries no feed. That connection is kept only so that a new
 /// leader or a relay need not wait for a handshake, and its pings are nearly all that it costs.
@@ -25,14 +24,6 @@ const BEATS_OUTLAST_PLAYERS_BY: Duration = Duration::from_millis(700);
 /// are disconnected, which is costly if it is wrong, so it does not shrink with the hosts' failure
 /// timeout.
 pub const SILENT_AFTER: Duration = Duration::from_millis(500);
-
-/// How long a host has to answer a ping or a fetch. A fetch is then forgotten. After a ping, the
-/// connection is closed and dialed again, because TCP backs off for many seconds after a partition
-/// and would then deliver stale messages.
-pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// A round trip of this length is slow. It is all the lateness that P10 (keeps the rate) allows.
-pub const SLOW_ROUND_TRIP: Duration = Duration::from_millis(250);
 
 /// A connection is crowded when the host may have this much left to read, which is about thirty full
 /// windows of reports. One for every seat could overflow the connection, which would then be dialled

@@ -7,37 +7,18 @@
 
 use crate::Edge;
 use crate::client::leaving::Disconnect;
-use crate::sweep::{LEADERLESS_FOR_MAX, SWEEP};
-use crate::upstream::connection::PING_EVERY;
+use crate::timeouts::{LEADERLESS_FOR_MAX, PING_EVERY, SWEEP};
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::ticket::Grant;
-use ironfield_protocol::{GroupId, MatchId, Time};
-use std::collections::BTreeMap;
+use ironfield_protocol::{MatchId, Time};
 use std::time::Duration;
 
 /// How long an edge must have been cut off. It is so by the time that another, whose link failed at
 /// the same moment, sends its clients away: each edge counts from a ping of its own.
 const REFUSES_AFTER: Duration = LEADERLESS_FOR_MAX.saturating_sub(PING_EVERY).saturating_sub(SWEEP);
 
-/// How long a refusal is remembered.
-const REFUSES_AGAIN_AFTER: Duration = Duration::from_secs(30);
-
 pub const NO_LEADER: Disconnect =
     (CloseReason::Unreachable, "this edge hears from no leader of the match");
-
-#[derive(Default)]
-pub struct CutOff {
-    /// The groups of this edge's cell whose leader's connection has closed, and when that failed.
-    pub lost_at: BTreeMap<GroupId, Time>,
-    /// When each pass was last sent away for want of a leader.
-    pub sent_away_at: BTreeMap<(MatchId, Grant), Time>,
-}
-
-impl CutOff {
-    pub fn expire(&mut self, now: Time) {
-        self.sent_away_at.retain(|_, &mut at| now - at < REFUSES_AGAIN_AFTER);
-    }
-}
 
 impl Edge {
     /// Fails if the holder of this pass should try other edges before it waits at this one.

@@ -4,6 +4,8 @@ pub mod connection;
 pub mod cut_off;
 mod disbanded;
 mod incoming;
+pub(crate) mod leaders;
+mod path;
 pub mod routing;
 pub mod second_path;
 mod slow_path;

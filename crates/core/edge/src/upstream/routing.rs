@@ -4,49 +4,13 @@ use crate::catch_up::fetch_queue::Asker;
 use crate::client::conn::ConnState;
 use crate::feed::{FeedKey, FeedState, Route};
 use crate::upstream::connection::Upstream;
-use crate::upstream::cut_off::CutOff;
-use crate::upstream::second_path::RelayRequest;
+use crate::upstream::leaders::{Leader, RelayRequest};
 use crate::{ConnId, Edge, UpstreamEffect};
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::format::{Format, Needs};
-use ironfield_protocol::upstream::{SEALED_TERM, ToHost, Urgency};
-use ironfield_protocol::{CellId, GroupId, MatchId, NodeId, Time};
-use std::collections::{BTreeMap, BTreeSet};
+use ironfield_protocol::upstream::{ToHost, Urgency};
+use ironfield_protocol::{CellId, GroupId, NodeId, Time};
 use std::time::Duration;
-
-/// The host that claims to lead a group, with the highest term that this edge has heard of.
-#[derive(Clone, Copy)]
-pub struct Leader {
-    pub host: NodeId,
-    term: u64,
-    pub relay_request: RelayRequest,
-}
-
-/// What the edge knows of leaders, and of the cells that they are in.
-#[derive(Default)]
-pub struct Routing {
-    pub leaders: BTreeMap<(CellId, GroupId), Leader>,
-    /// The groups that clients are waiting for and that have had no leader for a while. The hosts
-    /// are asked about them at the end of the sweep.
-    pub leaderless: BTreeSet<(CellId, GroupId)>,
-    pub cut_off: CutOff,
-    /// For each group, the follower that has relayed a turn ahead of the leader since the last
-    /// tick.
-    pub followers_ahead: BTreeMap<(CellId, GroupId), NodeId>,
-    /// Other cells that this edge has served a match of, and when it last did.
-    pub foreign_cells: BTreeMap<CellId, Time>,
-    /// Other cells in which a feed has lacked a leader since the driver last asked.
-    pub awaited_cells: BTreeSet<CellId>,
-    /// Whether some host of this edge's own cell answers, and hears from the other hosts.
-    pub is_cell_reachable: bool,
-    vouched_for_until: Time,
-}
-
-impl Routing {
-    pub fn leader_of(&self, match_id: MatchId) -> Option<&Leader> {
-        self.leaders.get(&(match_id.cell(), match_id.group()))
-    }
-}
 
 impl Edge {
     pub fn upstream_opened(&mut self, now: Time, host: NodeId, cell: CellId, format: Format) {
@@ -87,16 +51,14 @@ impl Edge {
         let is_open = |id| self.feeds.of_id(id).is_some();
         let is_present = |Asker { conn, since }| {
             let state = self.conns.get(conn).map(|conn| &conn.state);
-            matches!(state, Some(ConnState::Admitted(client)) if client.since == since)
+            matches!(state, Some(ConnState::Joined(client)) if client.since == since)
         };
         for (&host, upstream) in &mut self.upstreams {
             if upstream.is_dead(now) {
                 self.upstream_closed(now, host);
                 return Some((host, UpstreamEffect::Reset));
             }
-            while let Some(fetch) =
-                upstream.fetches.next(now, self.settings.budgets, is_open, is_present)
-            {
+            while let Some(fetch) = upstream.fetches.next(now, is_open, is_present) {
                 upstream.send_now(&fetch);
             }
             let is_own = Some(host) == self.settings.own_host;
@@ -151,7 +113,7 @@ impl Edge {
     pub(crate) fn forget_sealed_replica(&mut self, key: FeedKey) {
         let match_id = self.feeds[key].match_id;
         let group = (match_id.cell(), match_id.group());
-        if self.routing.leaders.get(&group).is_some_and(|leader| leader.term >= SEALED_TERM) {
+        if self.routing.leaders.get(&group).is_some_and(|leader| leader.is_sealed()) {
             self.routing.leaders.remove(&group);
         }
     }

@@ -12,8 +12,9 @@
 
 use crate::Edge;
 use crate::feed::{Feed, FeedKey};
-use crate::sweep::RELAYED_FOR_MAX;
-use crate::upstream::connection::{PING_EVERY, Upstream};
+use crate::timeouts::{PING_EVERY, RELAYED_FOR_MAX};
+use crate::upstream::connection::Upstream;
+use crate::upstream::leaders::RelayRequest;
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, GROUP_HEARTBEAT_INTERVAL, RELAY_LEASE, ToHost};
 use ironfield_protocol::{NodeId, Time, TurnNumber};
@@ -36,14 +37,6 @@ const ASK_AGAIN_AFTER: Duration = GROUP_HEARTBEAT_INTERVAL.saturating_mul(2);
 // Each relayed turn makes the edge renew its request. At the lowest turn rate the next turn is a
 // second away, and the request must not expire before then.
 const _: () = assert!(RELAY_LEASE.as_millis() > 1000 + ASK_AGAIN_AFTER.as_millis());
-
-/// What was last asked of one group's followers, and when.
-#[derive(Clone, Copy)]
-pub enum RelayRequest {
-    Nothing,
-    OneMatch(Time),
-    AllMatches(Time),
-}
 
 impl Edge {
     /// Asks the other hosts for the feed's next turn, if it is overdue and its leader is silent.

@@ -566,3 +566,23 @@ fn a_sealed_replica_that_is_dropped_gives_way_to_one_that_knows_less() {
     rig.wait_ms(20);
     assert!(rig.hosts[0].feed.is_some());
 }
+
+#[test]
+fn an_edge_spares_the_other_hosts_its_heartbeats_only_while_its_own_vouches_for_it() {
+    let own_host = Some(node(0));
+    let mut rig = Rig::with(ironfield_core_edge::Settings { own_host, ..Default::default() });
+    rig.player(0, 0);
+    rig.play(10);
+    let beats_in_1_s = |rig: &mut Rig| {
+        let beats = |rig: &Rig, host: usize| rig.hosts[host].count(|it| *it == ToHost::Heartbeat);
+        let before = [0, 1].map(|host| beats(rig, host));
+        rig.play(10);
+        [0, 1].map(|host| beats(rig, host) - before[host])
+    };
+    assert_eq!(beats_in_1_s(&mut rig), [40, 40]);
+    rig.edge.set_vouched_for_until(rig.now + std::time::Duration::from_secs(1));
+    let pings = |rig: &Rig| rig.hosts[1].count(|it| *it == ToHost::Ping);
+    let (before, beats) = (pings(&rig), beats_in_1_s(&mut rig));
+    assert_eq!(beats, [40, pings(&rig) - before], "one rides on each ping, and none goes alone");
+    assert_eq!(beats_in_1_s(&mut rig), [40, 40]);
+}

@@ -8,7 +8,7 @@ use ironfield_protocol::client::{
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::turn::Turn;
-use ironfield_protocol::upstream::{ToEdge, ToHost};
+use ironfield_protocol::upstream::{SEALED_TERM, ToEdge, ToHost};
 use ironfield_protocol::{Link, Seat, TurnNumber, frame};
 
 fn claims(rig: &Rig, host: usize) -> Vec<Option<TurnNumber>> {
@@ -105,4 +105,28 @@ fn the_clients_of_a_match_that_the_hosts_have_lost_whole_are_told_of_a_cut_off()
     cut_off(&mut rig, 1, 0);
     rig.wait_ms(100);
     assert_eq!([early, late].map(|client| told(&rig, client)), [Some(0); 2]);
+}
+
+#[test]
+fn a_player_hears_of_its_cut_off_from_a_sealed_replica_that_is_far_away() {
+    for round_trip_ms in [100, 1200, 2000, 2800] {
+        let mut rig = Rig::new();
+        rig.save_empty(150);
+        rig.hosts[1].round_trip = std::time::Duration::from_millis(round_trip_ms);
+        rig.host_says(1, &ToEdge::Leads { group: match_id().group(), term: SEALED_TERM + 1 });
+        let mut player = rig.player(0, 10);
+        for _ in 0..1500 {
+            rig.wait_ms(20);
+            if rig.hosts[1].feed.is_some() {
+                cut_off(&mut rig, 1, 150);
+                rig.hosts[1].feed = None;
+            }
+            if rig.clients[player].bye() == Some(CloseReason::Unreachable) {
+                player = rig.player(0, 10);
+            }
+        }
+        assert_eq!(told(&rig, player), Some(150), "at {round_trip_ms} ms");
+        assert_eq!(rig.clients[player].turns(), run(10..150));
+        assert!(rig.clients.len() <= 2, "{} dials at {round_trip_ms} ms", rig.clients.len());
+    }
 }

@@ -1,11 +1,11 @@
 //! The edge's behaviour, told as short stories against scripted hosts.
 
-mod admission;
 mod failover;
 mod fan_out;
 mod garbage;
 mod hold;
 mod inputs;
+mod joining;
 mod lines;
 mod load;
 mod parts;

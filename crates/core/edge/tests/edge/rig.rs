@@ -38,6 +38,9 @@ pub struct Host {
     pub parts_left: Option<usize>,
     /// It takes these requests and never answers them.
     pub ignores: Option<fn(&ToHost) -> bool>,
+    pub round_trip: Duration,
+    /// The messages that it has yet to answer, and when it will.
+    in_flight: Vec<(Time, Vec<u8>)>,
     received: Vec<u8>,
 }
 
@@ -288,13 +291,24 @@ impl Rig {
             }
             while let Some((node, effect)) = self.edge.poll_upstream(self.now, &mut out) {
                 let host = node.0 as usize - 1;
-                for body in frame::each(&out).filter(|_| effect == UpstreamEffect::Send) {
+                for body in frame::each(&out).filter(|_| effect != UpstreamEffect::Reset) {
                     if !self.hosts[host].silent {
                         frame::put_bytes(&mut self.hosts[host].received, body.unwrap());
-                        self.answer(host, Format::NEWEST.decode(body.unwrap()).unwrap());
+                        let due = self.now + self.hosts[host].round_trip;
+                        self.hosts[host].in_flight.push((due, body.unwrap().to_vec()));
+                        self.answer_due(host);
                     }
                 }
             }
+            (0..self.hosts.len()).for_each(|host| self.answer_due(host));
+        }
+    }
+
+    fn answer_due(&mut self, host: usize) {
+        for (_, body) in
+            Vec::from_iter(self.hosts[host].in_flight.extract_if(.., |it| it.0 <= self.now))
+        {
+            self.answer(host, Format::NEWEST.decode(&body).unwrap());
         }
     }
 

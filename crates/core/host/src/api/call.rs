@@ -24,8 +24,7 @@ pub struct CallId(pub u64);
 
 /// The most bytes of framed turns in one `Preload`, unless it holds a single turn.
 pub const PRELOAD_BYTES_MAX: usize = 128 * 1024;
-/// The size limit of a match's label.
-pub const LABEL_BYTES_MAX: usize = 128;
+pub use ironfield_protocol::api::LABEL_BYTES_MAX;
 
 /// How far back [`GroupView::recent_elections`] looks.
 pub const RECENT_ELECTIONS: Duration = Duration::from_secs(30);
@@ -41,7 +40,7 @@ pub enum Call {
     /// the last hour. The answer is `Reply::Id` with the id that the key now has, which may be in
     /// any cell. `request` tells a retry from a different request under the same key.
     Claim { key: Digest, request: Digest, candidate: MatchId },
-    /// Like `Claim`, in the key's home or a cell further down its order. The answer may instead be
+    /// Like `Claim`, in the key's home or a cell further down its ranking. The answer may instead be
     /// `Reply::UnlistedCells`. `asked` are the cells that the caller's search has settled.
     ClaimAtHome { asking: KeyRequest, candidate: MatchId, asked: BTreeMap<CellId, OtherKeys> },
     /// Asks whether this cell has an idempotency key. The answer is `Reply::Id`, `Reply::NoKey` or
@@ -207,7 +206,7 @@ pub enum Refusal {
     KeyReused,
     #[error("{0}")]
     Invalid(String),
-    /// An order changed nothing on this host, for the reason given.
+    /// A command changed nothing on this host, for the reason given.
     #[error("{0}")]
     NoEffect(String),
     #[error(
@@ -256,7 +255,7 @@ pub struct Overview {
     /// How many key groups the cell has had.
     pub key_generation: u32,
     pub hosts: Vec<HostView>,
-    /// A number that rises with each order about a host, even one that has been removed.
+    /// A number that rises with each command about a host, even one that has been removed.
     pub versions: Vec<(NodeId, u64)>,
     /// The groups with a replica on this host.
     pub groups: Vec<GroupView>,
@@ -269,7 +268,7 @@ pub struct Overview {
     pub untraced: u64,
     /// Whether this host's disk may have forgotten a group that has yet to show itself.
     pub is_in_doubt: bool,
-    /// If this host is new and has yet to be admitted, the earlier hosts that have not recorded it.
+    /// If this host is new and has yet to be enrolled, the earlier hosts that have not recorded it.
     pub awaited_witnesses: Vec<NodeId>,
     /// The player-minutes that this host has counted in the last five, as a leader.
     #[serde(default, with = "OptionalSince::<2>")]

@@ -1,7 +1,7 @@
 //! The steps of creating a match, chosen so that a retry at any node gives the same match.
 //!
 //! The idempotency key is looked up first. If it is new, a match id is allocated, which costs
-//! nothing if it is never used. The key is then tied to that id in each cell of its order, from its
+//! nothing if it is never used. The key is then tied to that id in each cell of its ranking, from its
 //! home down to the match's own (see `idempotency`), and the match is created under whichever id won.
 //! This module does no I/O and reads no clock: the HTTP API and the simulator each carry out its [`Step`]s.
 
@@ -88,13 +88,13 @@ pub enum Step {
 #[derive(Clone, Copy, Debug)]
 enum Awaiting {
     /// Looking for a match that an earlier try made with this key. This comes first so that a retry
-    /// needs no new place: it works in a full cell, and founds no group.
+    /// needs no new place: it works in a full cell, and bootstraps no group.
     Search {
         next_width: usize,
     },
     Place(CellId),
     Allocate,
-    /// Tying the key to `id` in some cells of its order, of which the first has the index `from`.
+    /// Tying the key to `id` in some cells of its ranking, of which the first has the index `from`.
     Tie {
         id: MatchId,
         from: usize,
@@ -107,7 +107,7 @@ pub struct Creation {
     wanted: NewMatch,
     asking: KeyRequest,
     /// The cells that may hold the key, with its home first.
-    order: Vec<CellId>,
+    ranking: Vec<CellId>,
     /// Those that the search has yet to rule out, in that order.
     unsettled: Vec<CellId>,
     /// What the others have said of the keys that bypassed the home.
@@ -139,11 +139,11 @@ impl Creation {
         let of_named_cell = wanted.cell.and(cells.first()).map(|it| it.region());
         let region = of_named_cell.or(wanted.region.as_deref()).unwrap_or(near);
         let places = Places::new(cells.iter().copied(), region, now);
-        let order = Vec::from_iter(cells.iter().map(|it| it.id));
-        asking.home = order.first().copied().unwrap_or_default();
-        let unsettled = if wanted.key.is_some() { order.clone() } else { Vec::new() };
+        let ranking = Vec::from_iter(cells.iter().map(|it| it.id));
+        asking.home = ranking.first().copied().unwrap_or_default();
+        let unsettled = if wanted.key.is_some() { ranking.clone() } else { Vec::new() };
         let (asked, awaiting) = (BTreeMap::new(), Awaiting::Allocate);
-        let mut creation = Creation { wanted, asking, order, unsettled, asked, places, awaiting };
+        let mut creation = Creation { wanted, asking, ranking, unsettled, asked, places, awaiting };
         let step = creation.search(1, 1, now);
         (creation, step)
     }
@@ -198,7 +198,7 @@ impl Creation {
                 // A key that is further down, in a cell that this one has cleared, would be here too.
                 Ok(Reply::NoKey(others, cleared)) => {
                     self.asked.insert(cell, others);
-                    let above = self.order.split(|&it| it == cell).next().unwrap_or_default();
+                    let above = self.ranking.split(|&it| it == cell).next().unwrap_or_default();
                     let is_ruled_out =
                         |it| it == cell || cleared.contains(&it) && !above.contains(&it);
                     self.unsettled.retain(|&it| !is_ruled_out(it));
@@ -222,10 +222,10 @@ impl Creation {
         Step::Ask { after, cell, to: Recipient::Any { attempt }, call: Call::Place }
     }
 
-    /// Ties the key to `id`, beginning with the cell of its order that has the index `from`. The home
+    /// Ties the key to `id`, beginning with the cell of its ranking that has the index `from`. The home
     /// comes first and the match's own cell last. Those between are asked at once.
     fn tie(&mut self, id: MatchId, from: usize) -> Step {
-        let Some(own) = self.order.iter().position(|&cell| cell == id.cell()) else {
+        let Some(own) = self.ranking.iter().position(|&cell| cell == id.cell()) else {
             let is_gone = self.asking.retired.contains(&id.cell());
             return Step::Refused(if is_gone {
                 Refusal::Disbanded(id)
@@ -237,14 +237,14 @@ impl Creation {
             return self.create(id);
         }
         self.awaiting = Awaiting::Tie { id, from };
-        let cells = &self.order[from..if from == 0 { 1 } else { own.max(from + 1) }];
+        let cells = &self.ranking[from..if from == 0 { 1 } else { own.max(from + 1) }];
         let (asking, candidate) = (self.asking.clone(), id);
         if self.wanted.cell.is_some() {
             let KeyRequest { key, request, .. } = asking;
             return ask_leaders(cells, Call::Claim { key, request, candidate });
         }
         let mut asked =
-            BTreeMap::from_iter(self.order.iter().map(|&it| (it, OtherKeys::MayHaveSome)));
+            BTreeMap::from_iter(self.ranking.iter().map(|&it| (it, OtherKeys::MayHaveSome)));
         asked.extend(self.asked.iter().filter(|_| from == 0));
         ask_leaders(cells, Call::ClaimAtHome { asking, candidate, asked })
     }

@@ -30,6 +30,8 @@ pub enum Obstacle {
     Groups(usize),
     /// These hosts do not answer, and may share a group with it.
     Silent(Vec<NodeId>),
+    /// Without these hosts, too few would record the removal.
+    TooFew(Vec<NodeId>),
     /// It may hold a group that its other hosts have forgotten, or that was lost with them.
     Forgotten,
     /// It may have the only log of this group.
@@ -39,7 +41,7 @@ pub enum Obstacle {
 impl RemovalCase<'_> {
     pub fn obstacle(&self) -> Option<Obstacle> {
         let (groups, own) = (self.groups(), self.cores.get(&self.host));
-        let naming = groups.values().filter(|it| it.replicas.contains(&self.host)).count();
+        let naming = groups.values().filter(|it| self.may_be_in(it)).count();
         let is_vacated =
             |own: &Overview| own.hosts.iter().any(|it| it.id == self.host && it.vacated);
         let held = own.map_or(0, |own| own.groups.len().max(usize::from(!is_vacated(own))));
@@ -47,11 +49,11 @@ impl RemovalCase<'_> {
             return Some(Obstacle::Groups(naming.max(held)));
         }
         if own.is_some_and(|own| !own.is_in_doubt) {
-            return None;
+            return (!self.have_enough_answered()).then(|| Obstacle::TooFew(self.absent()));
         }
         // A group whose other hosts are silent is in nobody's report.
-        let mut silent = self.silent();
-        silent.retain(|&it| !self.is_seen(it, |it| it.lost || it.vacated) && !self.is_excused(it));
+        let mut silent = self.absent();
+        silent.retain(|&it| !self.is_excused(it));
         if !silent.is_empty() {
             return Some(Obstacle::Silent(silent));
         }
@@ -86,15 +88,23 @@ impl RemovalCase<'_> {
         self.all_others_say(|core| core.departures.requested.contains(&self.host))
     }
 
-    /// Whether every other host that answered has recorded its removal.
+    /// Whether every other host that answered has recorded its removal, and those are enough.
     pub fn is_recorded(&self) -> bool {
-        self.all_others_say(|core| core.departures.removed.contains(&self.host))
+        self.have_enough_answered()
+            && self.all_others_say(|core| core.departures.removed.contains(&self.host))
     }
 
-    /// Whether, besides, no new host can have been admitted under its id, which takes two hosts.
+    /// Whether, besides, no new host can have been enrolled under its id, which takes two hosts.
     pub fn is_surely_removed(&self) -> bool {
         let silent = self.silent().into_iter().filter(|&it| !self.is_seen(it, |it| it.lost));
         self.is_recorded() && silent.count() <= 1
+    }
+
+    /// Whether the other hosts that answered are most of them, or as many as a group has. A removal that fewer
+    /// record could be lost with their disks before the rest hear of it.
+    fn have_enough_answered(&self) -> bool {
+        let answered = self.cores.keys().filter(|&&it| it != self.host).count();
+        answered >= REPLICAS || answered > self.absent().len()
     }
 
     fn all_others_say(&self, is_so: impl Fn(&Overview) -> bool) -> bool {
@@ -107,6 +117,16 @@ impl RemovalCase<'_> {
         let mut views = Vec::from_iter(self.cores.values().flat_map(|core| &core.groups));
         views.sort_by_key(|view| (view.term, view.role == Role::Leader));
         views.into_iter().map(|view| (view.id, view)).collect()
+    }
+
+    /// Whether the host may be in the group whose `latest` view this is. Only a leader's list is sure to be current.
+    /// Any other may be that of a former member, which has not heard that it was replaced.
+    fn may_be_in(&self, latest: &GroupView) -> bool {
+        if latest.role == Role::Leader {
+            return latest.replicas.contains(&self.host);
+        }
+        let mut views = self.cores.values().flat_map(|core| &core.groups);
+        views.any(|it| it.id == latest.id && it.replicas.contains(&self.host))
     }
 
     fn views_of(&self, host: NodeId) -> impl Iterator<Item = &HostView> {
@@ -125,6 +145,13 @@ impl RemovalCase<'_> {
         hosts.retain(|it| *it != self.host && !self.cores.contains_key(it));
         hosts.retain(|it| !self.all_others_say(|core| core.departures.removed.contains(it)));
         hosts.into_iter().collect()
+    }
+
+    /// Those of them that are neither lost nor vacated.
+    fn absent(&self) -> Vec<NodeId> {
+        let mut hosts = self.silent();
+        hosts.retain(|&it| !self.is_seen(it, |it| it.lost || it.vacated));
+        hosts
     }
 
     /// Whether the registers show that the host shares a group with none of the hosts that `are_meant`.

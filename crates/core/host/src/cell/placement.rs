@@ -9,12 +9,12 @@ use fastrand::Rng;
 use ironfield_protocol::{NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
-fn admitted(cell: &Cell) -> impl Iterator<Item = (NodeId, &Peer)> {
-    cell.hosts().filter(|&(id, _)| !cell.awaits_admission(id))
+fn enrolled(cell: &Cell) -> impl Iterator<Item = (NodeId, &Peer)> {
+    cell.hosts().filter(|&(id, _)| !cell.awaits_enrolment(id))
 }
 
 fn with_room(cell: &Cell, now: Time) -> impl Iterator<Item = (NodeId, &Peer)> {
-    admitted(cell)
+    enrolled(cell)
         .filter(move |&(id, peer)| cell.health(now, id) == Health::Up && !peer.status.full)
 }
 
@@ -51,13 +51,13 @@ pub fn leader(cell: &mut Cell, now: Time, rng: &mut Rng) -> Result<NodeId, Refus
     Ok(chosen)
 }
 
-/// Chooses the replicas of a group that this host founds. A majority are working hosts with room,
+/// Chooses the replicas of a group that this host bootstraps. A majority are working hosts with room,
 /// and so is the last if such a host is left. A slow host is taken only for want of any other.
 ///
 /// `siblings` are the other groups whose home is this host. Their successors are spread evenly, so
 /// that this host's load spreads over the cell when it dies.
 pub fn members(cell: &Cell, now: Time, rng: &mut Rng, siblings: &[&Members]) -> Option<Members> {
-    if cell.awaits_admission(cell.me) {
+    if cell.awaits_enrolment(cell.me) {
         return None;
     }
     let mut voters = vec![cell.me];
@@ -71,10 +71,10 @@ pub fn members(cell: &Cell, now: Time, rng: &mut Rng, siblings: &[&Members]) -> 
         let stand_in = if has_majority { absent } else { slow };
         voters.push(spare.or_else(|| stand_in(cell, now, &voters))?);
         if has_majority && spare.is_none() {
-            cov_mark::hit!(founded_with_an_absent_voter);
+            cov_mark::hit!(bootstrapped_with_an_absent_voter);
         }
     }
-    Some(Members::founders(voters.into_iter().map(|host| (host, cell.incarnation_of(host)))))
+    Some(Members::initial(voters.into_iter().map(|host| (host, cell.incarnation_of(host)))))
 }
 
 /// Chooses the best host for one more replica of a group that has replicas on `beside`. Among
@@ -113,7 +113,7 @@ pub fn spare_except<K: Ord>(
 
 /// Chooses the quickest of the degraded hosts that have room, and still save what they are sent.
 fn slow(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
-    let able = admitted(cell).filter(|&(id, peer)| {
+    let able = enrolled(cell).filter(|&(id, peer)| {
         cell.is_merely_slow(now, id)
             && !peer.status.full
             && closeness(cell, beside, &peer.member).is_some()
@@ -127,8 +127,8 @@ fn slow(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
 /// One that has never been heard comes last, since its invitation would name no incarnation. Its blank
 /// disk would then count as one that has forgotten the group, and a second such disk stops a group.
 ///
-/// One that is not admitted comes later still, and only if it is lost or has never been heard. It then counts
-/// only once both other voters have saved its name. Any other would count at once, and is about to be admitted.
+/// One that is not enrolled comes later still, and only if it is lost or has never been heard. It then counts
+/// only once both other voters have saved its name. Any other would count at once, and is about to be enrolled.
 ///
 /// One that is being decommissioned may be removed at any moment, unless too few hosts would stay.
 fn absent(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
@@ -137,12 +137,12 @@ fn absent(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
     let ranked = cell.hosts().filter(|&(id, _)| needs_all || stays(id)).filter_map(|(id, peer)| {
         let is_given_up = cell.health(now, id) == Health::GivenUp;
         let is_unknown = cell.incarnation_of(id) == Incarnation::default();
-        if cell.awaits_admission(id) && !is_unknown && !cell.is_lost(id) {
+        if cell.awaits_enrolment(id) && !is_unknown && !cell.is_lost(id) {
             return None;
         }
         let closeness = closeness(cell, beside, &peer.member)?;
         Some((
-            cell.awaits_admission(id),
+            cell.awaits_enrolment(id),
             is_unknown,
             is_given_up,
             closeness,
@@ -182,7 +182,7 @@ pub fn in_other_zones(cell: &Cell, now: Time, members: &Members) -> Vec<NodeId> 
     if !voters.iter().any(|&host| shares_a_zone(cell, voters, host)) {
         return Vec::new();
     }
-    let able = admitted(cell).filter(|&(id, peer)| {
+    let able = enrolled(cell).filter(|&(id, peer)| {
         let is_fit = match learners.contains(&id) {
             true => cell.health(now, id) == Health::Up,
             false => cell.is_settled(now, id) && !peer.status.full,
@@ -226,7 +226,7 @@ mod tests {
         cell
     }
 
-    fn found(cell: &Cell, count: usize) -> Vec<Members> {
+    fn bootstrap(cell: &Cell, count: usize) -> Vec<Members> {
         let (mut rng, mut groups) = (Rng::with_seed(1), Vec::new());
         for _ in 0..count {
             let next = members(cell, Time::ZERO, &mut rng, &groups.iter().collect::<Vec<_>>());
@@ -238,7 +238,7 @@ mod tests {
     #[test]
     fn replicas_keep_off_each_others_machines_and_zones() {
         let cell = cell(&[("a", "x"), ("a", "y"), ("b", "x"), ("c", "y"), ("d", "z")]);
-        for group in found(&cell, 10) {
+        for group in bootstrap(&cell, 10) {
             assert_eq!(group.all().map(|id| id.0).collect::<BTreeSet<_>>(), [1, 4, 5].into());
         }
     }
@@ -254,7 +254,7 @@ mod tests {
 
     #[test]
     fn a_dead_hosts_groups_would_spread_evenly() {
-        let groups = found(&cell(&[("a", ""), ("b", ""), ("c", ""), ("d", "")]), 30);
+        let groups = bootstrap(&cell(&[("a", ""), ("b", ""), ("c", ""), ("d", "")]), 30);
         for successor in 2..=4 {
             let inherited = groups.iter().filter(|group| group.voters[1] == NodeId(successor));
             assert_eq!(inherited.count(), 10);

@@ -5,10 +5,10 @@
 //! Instead every host saves the register in its log and sends it to its peers, and copies merge in
 //! any order. So each fact survives as long as one disk or process that has it.
 
-use crate::cell::admissions::Admissions;
 use crate::cell::ages::Ages;
 use crate::cell::decisions::Decisions;
 use crate::cell::departures::Departures;
+use crate::cell::enrolments::Enrolments;
 use crate::cell::incarnation::{Incarnation, Incarnations};
 use crate::cell::untraced::Untraced;
 use crate::raft::members::Members;
@@ -26,7 +26,8 @@ pub struct Register {
     pub incarnations: Incarnations,
     /// An early incarnation of each host, which tells a wiped one from a new one. Copies need not agree.
     pub first_heard: BTreeMap<NodeId, Incarnation>,
-    pub admissions: Admissions,
+    #[serde(rename = "admissions")]
+    pub enrolments: Enrolments,
     pub decisions: Decisions,
     pub untraced: Untraced,
     pub ages: Ages,
@@ -77,7 +78,7 @@ impl Register {
         for (host, incarnation) in other.first_heard {
             self.first_heard.entry(host).or_insert(incarnation);
         }
-        self.admissions.merge(other.admissions);
+        self.enrolments.merge(other.enrolments);
         self.decisions.merge(other.decisions);
         self.untraced.merge(other.untraced);
         self.ages.merge(&other.ages);
@@ -93,7 +94,7 @@ impl Register {
             key_group,
             incarnations,
             first_heard,
-            admissions,
+            enrolments,
             decisions,
             untraced,
             ages: _,
@@ -103,7 +104,7 @@ impl Register {
         *departures != other.departures
             || (founding, key_group, incarnations, sealed)
                 != (&other.founding, &other.key_group, &other.incarnations, &other.sealed)
-            || (first_heard, admissions, decisions, untraced)
-                != (&other.first_heard, &other.admissions, &other.decisions, &other.untraced)
+            || (first_heard, enrolments, decisions, untraced)
+                != (&other.first_heard, &other.enrolments, &other.decisions, &other.untraced)
     }
 }

@@ -1,7 +1,7 @@
 //! Whether the cell may have lost a whole group without a trace. This is a part of the cell's register.
 //!
 //! A group may be on two disks only. If both forget it, nothing is left to stand still and ask for an
-//! order. So from then on the cell cannot say of any group that it never existed, until an operator has
+//! command. So from then on the cell cannot say of any group that it never existed, until an operator has
 //! accepted that. Ids that [show who issued them](super::issuer) need no such record. And once all of a cell's
 //! groups have such ids, a later loss casts no doubt on any other id.
 
@@ -55,7 +55,7 @@ impl Untraced {
         self.losses.difference(&self.accepted).fold(0, |digest, loss| digest ^ loss)
     }
 
-    /// Accepts the losses if they are those that the order was given for, and returns whether it did.
+    /// Accepts the losses if they are those that the command was given for, and returns whether it did.
     pub fn accept(&mut self, as_of: Option<u64>) -> bool {
         let is_meant = self.version() != 0 && as_of.is_none_or(|it| it == self.version());
         if is_meant {

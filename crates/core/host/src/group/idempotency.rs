@@ -1,9 +1,9 @@
 //! The idempotency keys that one cell remembers. They are part of the state of its key group.
 //!
-//! Each key has its own *order* of the cells, by rendezvous hashing, and the first is its *home*. It is tied
+//! Each key has its own *ranking* of the cells, by rendezvous hashing, and the first is its *home*. It is tied
 //! to its match in every cell from the home down to the match's own, so no retirement hides it.
 //!
-//! A cell that is added becomes the home of keys that it has never seen. So a search goes on down the order,
+//! A cell that is added becomes the home of keys that it has never seen. So a search goes on down the ranking,
 //! until each cell has been asked or is *cleared* by a higher one that was. A cell refuses callers that do not
 //! list every cell it has heard of. Once the keys that it accepted before it heard of one have expired it says
 //! so, and that one has cleared it. `journal/idempotency.md` shows why no key gets two matches.
@@ -27,7 +27,7 @@ const AGE_SLACK_S: u32 = 300;
 /// starts in an hour.
 const KEYS_MAX: usize = 500_000;
 
-/// A cell's rendezvous hash for a key. Sorting the cells by it gives each key its own order of
+/// A cell's rendezvous hash for a key. Sorting the cells by it gives each key its own ranking of
 /// cells, which stays the same when other cells are added or removed.
 pub fn rank(key: Digest, cell: CellId) -> [u8; 32] {
     Digest::of(&[&key.0[..], &cell.0.to_be_bytes()].concat()).0
@@ -53,7 +53,7 @@ pub struct Keys {
     cleared: Cleared,
     /// The time until which this cell may hold keys from [`Keys::claim`]. Only format 1 reads it.
     foreign_keys_until_s: u32,
-    /// The time until which it may hold keys from [`Keys::claim_in_order`]. Format 1 did not note it.
+    /// The time until which it may hold keys from [`Keys::claim_in_ranking`]. Format 1 did not note it.
     #[serde(default, with = "Since::<2>")]
     ordered_keys_until_s: Option<u32>,
     /// As `cells` and `cleared`, for the keys that name a region.
@@ -85,17 +85,17 @@ impl Keys {
         self.find(key, request, now_s).unwrap_or_else(|| self.insert(key, request, candidate))
     }
 
-    /// The same, in a cell of the key's order. `asked` are the cells that the caller's search has settled.
-    pub fn claim_in_order(
+    /// The same, in a cell of the key's ranking. `asked` are the cells that the caller's search has settled.
+    pub fn claim_in_ranking(
         &mut self,
         asking: &KeyRequest,
         candidate: MatchId,
         asked: &BTreeMap<CellId, OtherKeys>,
         now_s: u32,
     ) -> Result<Reply, Refusal> {
-        // Even a caller whose key is here may not pass with a short list, since it may go on down the order.
+        // Even a caller whose key is here may not pass with a short list, since it may go on down the ranking.
         let found = self.find(asking.key, asking.request, now_s);
-        if let Some(answer) = self.admit(asking, now_s).map(Ok).or(found) {
+        if let Some(answer) = self.objection(asking, now_s).map(Ok).or(found) {
             return answer;
         }
         let have_none = asked.iter().filter(|(_, others)| **others == OtherKeys::HasNone);
@@ -119,7 +119,7 @@ impl Keys {
 
     /// Notes the cells that have answered [`OtherKeys::HasNone`] to this very request.
     pub fn clear(&mut self, asking: &KeyRequest, have_none: &Cleared, now_s: u32) -> Reply {
-        self.admit(asking, now_s).unwrap_or_else(|| {
+        self.objection(asking, now_s).unwrap_or_else(|| {
             let is_empty = self.is_empty();
             let (heard, cleared) = self.others(asking);
             cleared.extend(have_none);
@@ -165,7 +165,7 @@ impl Keys {
 
     /// Takes note of the caller's list of cells. Returns an answer if the list lacks a cell that this
     /// one has heard of, which may have the key.
-    fn admit(&mut self, asking: &KeyRequest, now_s: u32) -> Option<Reply> {
+    fn objection(&mut self, asking: &KeyRequest, now_s: u32) -> Option<Reply> {
         let (until_s, foreign_until_s) =
             (self.ordered_keys_until_s(now_s), self.foreign_keys_until_s);
         let (heard, cleared) = self.others(asking);

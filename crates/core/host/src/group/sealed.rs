@@ -129,8 +129,9 @@ impl Sealed {
     pub fn is_done(&self, cx: &Context) -> bool {
         let has_lingered = cx.now - self.began >= cx.config.linger.saturating_mul(LINGERS);
         // A lost segment would keep `health` from passing, and no client could get past it.
-        let must_make_way =
-            cx.is_leaving() || cx.out_of_room || !cx.segments.given_up(self.id).is_empty();
+        let must_make_way = cx.is_leaving()
+            || cx.condition.out_of_room
+            || !cx.segments.given_up(self.id).is_empty();
         self.unarchived.is_empty()
             && (self.state.rooms().next().is_none() || has_lingered || must_make_way)
     }

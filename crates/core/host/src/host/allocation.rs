@@ -8,9 +8,9 @@ use crate::host::state::Host;
 use ironfield_protocol::GroupId;
 use std::time::Duration;
 
-/// How long a new group gets to elect its leader before another is founded in its place. Founding
+/// How long a new group gets to elect its leader before another is bootstrapped in its place. That
 /// normally takes a few syncs.
-const FOUNDING_TIMEOUT: Duration = Duration::from_secs(1);
+const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The most rooms, live or ended, that a group holds, as a multiple of `rooms_per_group`. Ended
 /// matches stay until they are archived, so without this a dead archive would make checkpoints
@@ -24,7 +24,7 @@ const SEGMENTS_PINNED_MAX: usize = 512;
 
 const ALLOCATION_TIMEOUT: Duration = Duration::from_secs(3);
 const ALLOCATIONS_MAX: usize = 4096;
-const FOUNDING_MAX: usize = 32;
+const BOOTSTRAP_MAX: usize = 32;
 
 impl Host {
     pub(super) fn queue_allocation(&mut self, call: CallId) {
@@ -34,7 +34,7 @@ impl Host {
         self.allocations.waiting.push_back((call, self.cx.now + ALLOCATION_TIMEOUT));
     }
 
-    /// Answers the waiting `Allocate` calls in order, founding groups for them if none has a free
+    /// Answers the waiting `Allocate` calls in order, bootstrapping groups for them if none has a free
     /// place.
     pub(super) fn allocate(&mut self) {
         while let Some(&(call, until)) = self.allocations.waiting.front() {
@@ -47,7 +47,7 @@ impl Host {
                 open.and_then(|id| self.replicas.leading(id, &mut self.cx))
             {
                 Ok(Reply::Id(leading.allocate()))
-            } else if !self.should_leave_founding_to_others() && self.found_enough_groups() {
+            } else if !self.should_leave_bootstrap_to_others() && self.bootstrap_enough_groups() {
                 return;
             } else {
                 Err(Refusal::Unavailable)
@@ -77,12 +77,12 @@ impl Host {
     /// Whether a group whose home is this host is still led elsewhere, as after a restart. A match
     /// placed here meanwhile would found a group that is not needed.
     pub(super) fn awaits_a_group(&self) -> bool {
-        self.home_groups().any(|group| group.leader().is_none() && !group.is_being_founded())
+        self.home_groups().any(|group| group.leader().is_none() && !group.is_bootstrapping())
     }
 
     /// Whether this host is still getting its groups back, and another can take the match instead.
     /// The host that placed the match here may not have known that yet.
-    fn should_leave_founding_to_others(&self) -> bool {
+    fn should_leave_bootstrap_to_others(&self) -> bool {
         let is_returning = self.awaits_a_group() || self.cx.stats.groups_recovering > 0;
         is_returning && placement::has_another_eager_leader(&self.cx.cell, self.cx.now)
     }
@@ -115,22 +115,22 @@ impl Host {
             && with_room.count() >= consensus.members.majority()
     }
 
-    /// Founds as many groups as the waiting calls need. Returns false if none is being founded and
+    /// Bootstraps as many groups as the waiting calls need. Returns false if none is being bootstrapped and
     /// none can be.
-    fn found_enough_groups(&mut self) -> bool {
-        let mut founding = std::mem::take(&mut self.allocations.founding);
-        founding.retain(|&(id, began)| {
+    fn bootstrap_enough_groups(&mut self) -> bool {
+        let mut bootstraps = std::mem::take(&mut self.allocations.bootstraps);
+        bootstraps.retain(|&(id, began)| {
             let group = self.replicas.get(id).and_then(Replica::active);
             group.is_some_and(|group| group.leader().is_none())
-                && !self.is_founding_overdue(id, began, FOUNDING_TIMEOUT)
+                && !self.is_bootstrap_overdue(id, began, BOOTSTRAP_TIMEOUT)
         });
         let wanted = self.allocations.waiting.len().div_ceil(self.cx.config.rooms_per_group.max(1));
-        while founding.len() < wanted.min(FOUNDING_MAX)
-            && let Some(id) = self.found_group()
+        while bootstraps.len() < wanted.min(BOOTSTRAP_MAX)
+            && let Some(id) = self.bootstrap_group()
         {
-            founding.push((id, self.cx.now));
+            bootstraps.push((id, self.cx.now));
         }
-        self.allocations.founding = founding;
-        !self.allocations.founding.is_empty()
+        self.allocations.bootstraps = bootstraps;
+        !self.allocations.bootstraps.is_empty()
     }
 }

@@ -40,7 +40,7 @@ impl Host {
             Call::Timeline(needs, room) => self.copy_timeline(needs, room),
             Call::Overview => Ok(Reply::Overview(self.overview())),
             Call::Drain(draining) => {
-                cx.draining = draining;
+                cx.condition.draining = draining;
                 Ok(Reply::Done)
             }
             Call::GiveUp { .. }
@@ -49,9 +49,9 @@ impl Host {
             | Call::Remove { .. }
             | Call::AcceptDamage(_)
             | Call::AcceptUntraced => {
-                return self.on_order(id, call, None);
+                return self.on_command(id, call, None);
             }
-            Call::AsOf(version, order) => return self.on_order(id, *order, Some(version)),
+            Call::AsOf(version, command) => return self.on_command(id, *command, Some(version)),
             Call::Init => self.init(None),
             Call::NoteRefounding(founding) => {
                 if cx.cell.register.untraced.losses.insert(founding) {

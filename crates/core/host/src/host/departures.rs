@@ -72,7 +72,7 @@ impl Host {
     /// neither then stands in the way of the other's removal.
     pub(super) fn note_partings(&mut self) {
         let (cell, now) = (&self.cx.cell, self.cx.now);
-        let is_new = self.is_admitted() && !cell.register.decisions.has_ever_lost(cell.me);
+        let is_new = self.is_enrolled() && !cell.register.decisions.has_ever_lost(cell.me);
         let knows_its_groups = !self.disk_checked_by.is_empty()
             && self.cx.wal.doubt().is_none_or(|it| it.loss == Loss::Unconfirmed && is_new);
         if !knows_its_groups || self.cx.formats.in_use == Format::FIRST {
@@ -109,7 +109,7 @@ impl Host {
         DeparturesView {
             requested: departures.requested().collect(),
             removed: departures.removed().collect(),
-            possible_partners: silent.filter(|_| self.is_admitted()).map(partners).collect(),
+            possible_partners: silent.filter(|_| self.is_enrolled()).map(partners).collect(),
         }
     }
 }

@@ -58,7 +58,7 @@ impl Host {
         }
     }
 
-    /// Only a host of format 1 founds a group whose id has no check. So once none is left, none ever will be.
+    /// Only a host of format 1 bootstraps a group whose id has no check. So once none is left, none ever will be.
     fn note_if_all_ids_are_checked(&mut self) {
         let cell = &mut self.cx.cell;
         if !cell.register.untraced.hosts_of_checked_ids.contains(&cell.me)

@@ -126,7 +126,7 @@ impl Host {
             kept = Some(StoredSnapshot::new(header, name));
             self.cx.stats.snapshots_accepted += 1;
             let bytes = packed.len() + size_of_val(&(room, name));
-            for (room, name) in self.cx.snapshots.insert((room, name), packed, bytes) {
+            for (room, name) in self.cx.caches.snapshots.insert((room, name), packed, bytes) {
                 self.tell_sequencer(room, None, |sequencer, _| sequencer.snapshot_evicted(name));
             }
         } else {

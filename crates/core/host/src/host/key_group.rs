@@ -120,7 +120,7 @@ impl Host {
         if !self.awaits_init() {
             Err(Refusal::NoEffect("the cell is already founded".into()))
         } else if as_of.is_some_and(|it| it < cell.register.generation().into()) {
-            Err(Refusal::NoEffect("the key group was lost after this order was given".into()))
+            Err(Refusal::NoEffect("the key group was lost after this command was given".into()))
         } else if !self.is_unanimous(voters) {
             Err(Refusal::Unavailable)
         } else if self.propose_key_group() {
@@ -149,10 +149,10 @@ impl Host {
             tracing::error!(%lost, "no host has the idempotency keys any more; starting afresh");
         }
         let (generation, decisions_known) = (register.generation() + 1, register.decisions.count());
-        let mut admissions = register.admissions.clone();
-        admissions.found(founders.all().chain(register.incarnations.iter().map(|(host, _)| host)));
+        let mut enrolments = register.enrolments.clone();
+        enrolments.found(founders.all().chain(register.incarnations.iter().map(|(host, _)| host)));
         let register = Register {
-            admissions,
+            enrolments,
             founding: register.founding.or(Some(FoundingId(id.0))),
             key_group: Some(KeyGroup { generation, decisions_known, id, founders }),
             ..register.clone()

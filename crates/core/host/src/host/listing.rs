@@ -56,7 +56,7 @@ impl Host {
             let ended = room.ended_unix_s().filter(|_| phase != Phase::CutOff);
             let key = Key::new(hosted.id, room.created_unix_s(), ended);
             if found.wants(key)
-                && filter.admits(key, phase.is_over())
+                && filter.accepts(key, phase.is_over())
                 && filter.fits(key, &hosted.label, room.players(), fold)
             {
                 found.add(key, Version::OnReplicas, limit);

@@ -74,7 +74,7 @@ impl Host {
         if let Some(Replica::Active(mut group)) = self.replicas.remove(id) {
             group.resign(cx);
         }
-        cx.transfers.release(id);
+        cx.budgets.transfers.release(id);
         cx.wal.forget(id);
         cx.segments.delete(id, &mut cx.out, |number| !kept.contains(&number));
     }

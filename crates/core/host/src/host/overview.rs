@@ -79,14 +79,14 @@ impl Host {
 
     /// The hosts that the register names, but for those that have been removed or accepted as lost.
     pub fn recorded_hosts(&self) -> Vec<NodeId> {
-        let Register { incarnations, admissions, .. } = &self.cx.cell.register;
+        let Register { incarnations, enrolments, .. } = &self.cx.cell.register;
         let hosts = self.cx.cell.hosts_not_lost();
-        hosts.filter(|&host| incarnations.has(host) || admissions.has_had(host)).collect()
+        hosts.filter(|&host| incarnations.has(host) || enrolments.has_had(host)).collect()
     }
 
     /// Whether enough others have recorded this host that it may be given data.
-    pub fn is_admitted(&self) -> bool {
-        self.cx.cell.register.admissions.has(self.cx.me())
+    pub fn is_enrolled(&self) -> bool {
+        self.cx.cell.register.enrolments.has(self.cx.me())
     }
 
     pub(super) fn overview(&mut self) -> Overview {
@@ -127,7 +127,7 @@ impl Host {
         let ready = caught_up
             && cx.cell.has_seen_its_key_group_led()
             && cx.cell.is_connected(cx.now)
-            && !cx.draining;
+            && !cx.condition.draining;
         let segments_missing = cx.segments.missing() as u32;
         Overview {
             ready,

@@ -6,7 +6,6 @@ use crate::cell::status::Status;
 use crate::host::replicas::Replica;
 use crate::host::state::{Host, PeriodicTasks};
 use crate::interface::Stats;
-use crate::leader::room_effects::UPLOADING_BYTES_MAX;
 use crate::leader::state::Leader;
 use crate::raft::members::REPLICAS;
 use crate::storage::doubt::Loss;
@@ -61,7 +60,7 @@ impl Host {
             served.iter().for_each(|&(group, term)| cell.note_leader(now, group, term, cell.me));
             cell.broadcast(&mut self.cx.out, &PeerMessage::Leads(served));
             self.cx.cell.note_unheld_groups();
-            self.abandon_failed_foundings();
+            self.abandon_failed_bootstraps();
             self.note_partings();
             self.broadcast_register();
             self.share_tombstones();
@@ -70,12 +69,11 @@ impl Host {
     }
 
     fn shed_uploads(&mut self) {
-        if self.cx.uploading > UPLOADING_BYTES_MAX {
+        self.cx.budgets.uploads.enforce(|bytes_max| {
             let mut rooms: Vec<_> =
                 self.replicas.leaders().flat_map(Leader::uploading_rooms).collect();
-            self.cx.uploading =
-                Sequencer::shed_uploads(&mut rooms, self.cx.now, UPLOADING_BYTES_MAX);
-        }
+            Sequencer::shed_uploads(&mut rooms, self.cx.now, bytes_max)
+        });
     }
 
     fn report_status(&mut self) {
@@ -90,7 +88,7 @@ impl Host {
             rooms_unarchived: 0,
             rooms_on_hold: 0,
             segments_missing: cx.segments.missing() as u64,
-            snapshot_cache_bytes: cx.snapshots.bytes() as u64,
+            snapshot_cache_bytes: cx.caches.snapshots.bytes() as u64,
             ..cx.stats
         };
         let (mut load, mut turns_per_s, mut groups_leaderless, mut uploading) = (0, 0, 0, 0u32);
@@ -120,19 +118,20 @@ impl Host {
                 groups_leaderless += u32::from(consensus.leader().is_none());
             }
         }
-        (self.cx.stats, self.cx.uploading) = (stats, uploading);
+        self.cx.stats = stats;
+        self.cx.budgets.uploads.set_in_use(uploading);
         self.cx.cohorts.set_host_load(turns_per_s);
 
         let status = Status {
-            draining: self.cx.draining,
-            degraded: self.cx.is_degraded(),
-            unreached: self.cx.is_unreached(),
+            draining: self.cx.condition.draining,
+            degraded: self.cx.condition.degraded.is_present(),
+            unreached: self.cx.condition.unreached.is_present(),
             least_round_trip: self.cx.cell.least_round_trip(self.cx.now),
             full: self.is_full(),
             disk_dead: self.cx.is_disk_dead(),
-            out_of_room: self.cx.out_of_room,
+            out_of_room: self.cx.condition.out_of_room,
             sync_time: self.cx.wal.sync_time(self.cx.now),
-            avoid_leading: self.cx.config.avoid_leading || self.cx.is_api_unreachable,
+            avoid_leading: self.cx.config.avoid_leading || self.cx.condition.is_api_unreachable,
             rooms_led: load,
             rooms_held: (stats.rooms_led + stats.rooms_followed) as u32,
             groups_recovering: stats.groups_recovering as u32,

@@ -3,21 +3,21 @@
 
 use crate::api::call::{CallId, Reply};
 use crate::cell::register::Register;
-use crate::host::state::{Host, UnsavedOrder};
+use crate::host::state::{Host, UnsavedCommand};
 use crate::storage::doubt::Doubt;
 use crate::wire::{PeerMessage, Sender};
 use ironfield_protocol::NodeId;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// How long the answer to an operator's order waits for the disk. After that the host answers
-/// anyway, since its peers save the order too.
+/// How long the answer to an operator's command waits for the disk. After that the host answers
+/// anyway, since its peers save the command too.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Host {
     /// Whether a message counts as coming from host `from`. It does not if its sender belongs to
     /// another cell, or if that host is known to have a later incarnation.
-    pub(super) fn admits(&mut self, from: NodeId, sender: Sender, message: &PeerMessage) -> bool {
+    pub(super) fn accepts(&mut self, from: NodeId, sender: Sender, message: &PeerMessage) -> bool {
         self.note_founding_shown(from, sender.founding);
         let register = &mut self.cx.cell.register;
         if register.is_foreign_to(sender.founding) {
@@ -132,15 +132,16 @@ impl Host {
     pub(super) fn answer_when_saved(&mut self, call: CallId) {
         self.save_register();
         let (batch, deadline) = (self.cx.wal.newest_batch(), self.cx.now + SAVE_TIMEOUT);
-        self.unsaved_orders.push(UnsavedOrder { call, batch, deadline });
+        self.unsaved_commands.push(UnsavedCommand { call, batch, deadline });
     }
 
-    pub(super) fn answer_saved_orders(&mut self) {
+    pub(super) fn answer_saved_commands(&mut self) {
         let cx = &mut self.cx;
-        let is_due =
-            |order: &mut UnsavedOrder| cx.wal.is_logged(order.batch) || cx.now >= order.deadline;
-        for order in self.unsaved_orders.extract_if(.., is_due) {
-            cx.out.reply(order.call, Ok(Reply::Done));
+        let is_due = |command: &mut UnsavedCommand| {
+            cx.wal.is_logged(command.batch) || cx.now >= command.deadline
+        };
+        for command in self.unsaved_commands.extract_if(.., is_due) {
+            cx.out.reply(command.call, Ok(Reply::Done));
         }
     }
 }

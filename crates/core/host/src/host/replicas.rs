@@ -130,7 +130,7 @@ impl Replicas {
         if let Replica::Active(group) = &mut replica {
             group.resign(cx);
         }
-        cx.transfers.release(id);
+        cx.budgets.transfers.release(id);
         let recovery = Recovery::new(id, replica.log().cloned(), replica.damage().cloned(), cx);
         self.insert(id, Replica::Recovering(recovery));
     }
@@ -255,7 +255,7 @@ impl Replicas {
                         cx.wal.forget(id);
                     }
                     cx.wal.tablets.forget(id);
-                    cx.transfers.release(id);
+                    cx.budgets.transfers.release(id);
                     return drop(self.remove(id));
                 }
             },

@@ -73,7 +73,7 @@ impl Host {
             let sound = cx.segments.sound(id);
             return self.drop_replica_but_for(id, &sound);
         };
-        cx.transfers.release(id);
+        cx.budgets.transfers.release(id);
         match Sealed::new(id, log, cx) {
             Ok(sealed) => {
                 let term = sealed.rank();

@@ -17,15 +17,16 @@ pub struct Host {
     pub(super) replicas: Replicas,
     pub(super) allocations: Allocations,
     pub(super) founding: Founding,
+    /// The new groups that may yet be abandoned, and when this run first held each.
+    pub(super) bootstraps: Vec<(GroupId, Time)>,
     /// The digest of the tombstones when they were last compared with those of the other hosts.
     pub(super) tombstones_last_shared: u64,
     /// How many sealed groups the register named when this host last looked.
     pub(super) seals_seen: usize,
     pub(super) periodic: PeriodicTasks,
     pub(super) logged_matches: LoggedMatches,
-    pub(super) unsaved_orders: Vec<UnsavedOrder>,
+    pub(super) unsaved_commands: Vec<UnsavedCommand>,
     pub(super) lookups: Lookups,
-    pub(super) last_tick: Time,
     /// Whether a witness has shown, in this run, that the disk is old.
     pub(super) has_owned_up: bool,
     /// Whether the cell has removed the host of this disk.
@@ -39,15 +40,13 @@ pub struct Host {
 pub struct Allocations {
     /// Each call, with the time at which it is refused.
     pub(super) waiting: VecDeque<(CallId, Time)>,
-    /// The groups that are being founded for those calls, with the time at which each was begun.
-    pub(super) founding: Vec<(GroupId, Time)>,
+    /// The groups that are being bootstrapped for those calls, with the time at which each was begun.
+    pub(super) bootstraps: Vec<(GroupId, Time)>,
 }
 
-/// What a host remembers about the groups that it has recently helped to found.
+/// What a host remembers about the founding of its cell, or of a further key group.
 #[derive(Default)]
 pub struct Founding {
-    /// The groups that may yet be abandoned, and when this run first held each.
-    pub(super) recent: Vec<(GroupId, Time)>,
     /// When this host next tells the others of its proposal.
     pub(super) next_announcement: Time,
     /// Since when every host has voted for founding a key group.
@@ -79,8 +78,8 @@ pub struct Logged {
     pub(super) running: Option<u32>,
 }
 
-/// An operator's order, which is answered once it is on disk.
-pub struct UnsavedOrder {
+/// An operator's command, which is answered once it is on disk.
+pub struct UnsavedCommand {
     pub(super) call: CallId,
     pub(super) batch: BatchNumber,
     pub(super) deadline: Time,

@@ -14,14 +14,14 @@ const TIDY_EVERY: Duration = Duration::from_secs(20);
 
 impl Host {
     pub(super) fn tend_timelines(&mut self) {
-        let (cx, now) = (&mut self.cx, self.last_tick);
+        let (now, cx) = (self.cx.own_stalls.last_tick(), &mut self.cx);
         for group in self.replicas.active() {
             let id = group.consensus.group;
             if group.leader().is_some() && cx.timelines.is_batch_due(now, id) {
                 group.send_notes(cx);
             }
             let Some(since) = group.idle_since(now) else { continue };
-            let since_ms = cx.unix_ms_at(since);
+            let since_ms = cx.wall_clock.unix_ms_at(since);
             let timelines = cx.timelines.groups.entry(id).or_default();
             if timelines.stood_since.replace(since) != Some(since) {
                 for (_, hosted) in group.state.rooms().filter(|(_, it)| it.expects_turns()) {
@@ -82,7 +82,7 @@ impl Host {
         let timeline = timeline.ok_or(Refusal::NoSuchMatch)?;
         let standing = replica.and_then(Replica::active).zip(hosted).map(|(group, (_, hosted))| {
             let since = group.idle_since(self.cx.now).filter(|_| hosted.expects_turns());
-            since.map(|since| self.cx.unix_ms_at(since))
+            since.map(|since| self.cx.wall_clock.unix_ms_at(since))
         });
         let (is_well, standing_since_ms) = (standing == Some(None), standing.flatten());
         Ok(Reply::Timeline(needs, Box::new(TimelineCopy { timeline, standing_since_ms, is_well })))

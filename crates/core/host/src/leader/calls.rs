@@ -131,7 +131,7 @@ impl Leading<'_> {
                 if self.state.may_have_forgotten(id) && !self.is_known_to_be_unarchived(id) {
                     return Err(Refusal::Unavailable);
                 }
-                let created_unix_s = Some(self.cx.unix_s);
+                let created_unix_s = Some(self.cx.wall_clock.unix_s());
                 let (spec, registration) = (spec.clone(), registration.clone());
                 let create =
                     Command::Create { id, spec, label, recorded, registration, created_unix_s };

@@ -17,7 +17,9 @@ impl Leading<'_> {
         let task = EvidenceTask { room, term: self.leader.term, id };
         let packed = match *evidence {
             Evidence::Parts(_) => Some(Bytes::new()),
-            Evidence::State(stored, _) => self.cx.snapshots.get((room, stored.name)).cloned(),
+            Evidence::State(stored, _) => {
+                self.cx.caches.snapshots.get((room, stored.name)).cloned()
+            }
         };
         match packed {
             Some(packed) => self.cx.out.job(Job::ArchiveEvidence { task, evidence, packed }),

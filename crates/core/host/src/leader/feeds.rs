@@ -181,7 +181,7 @@ impl Leading<'_> {
                 self.tell_once_confirmed(feed, slot, ToEdge::Confirmed { feed: id });
             }
             ToHost::FetchSnapshot { name, offset, .. } => {
-                let packed = self.cx.snapshots.get((hosted.id, name));
+                let packed = self.cx.caches.snapshots.get((hosted.id, name));
                 let rest =
                     packed.and_then(|packed| packed.get(offset as usize..)).unwrap_or_default();
                 let bytes = &rest[..rest.len().min(SNAPSHOT_PART_BYTES)];

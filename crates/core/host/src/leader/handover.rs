@@ -52,7 +52,10 @@ impl Leading<'_> {
         // That moment never comes if saving takes longer than a period, so that turns overlap, or
         // if each turn is held back until the last is saved. Then any moment will do.
         let is_good_moment = self.leader.unsaved.len() != 1 || self.leader.is_stuck(now);
-        if !is_good_moment || now < self.cx.next_handover || self.leader.handover.is_some() {
+        if !is_good_moment
+            || !self.cx.budgets.handovers.allows_one(now)
+            || self.leader.handover.is_some()
+        {
             return;
         }
         let reason = self.reason_to_hand_over();
@@ -72,7 +75,8 @@ impl Leading<'_> {
         let expected = self.cx.cell.response_time(successor);
         self.leader.handover = Some(Handover { successor, began: now, expected });
         let slower = if reason == Reason::Rebalance { REBALANCE_SLOWER } else { 1 };
-        self.cx.next_handover = now + SPACING_PER_ROOM * (self.state.len() as u32 + 1) * slower;
+        let pause = SPACING_PER_ROOM * (self.state.len() as u32 + 1) * slower;
+        self.cx.budgets.handovers.begin(now, pause);
     }
 
     fn reason_to_hand_over(&self) -> Reason {
@@ -105,13 +109,14 @@ impl Leading<'_> {
                 return None;
             }
             let has_stalled = detector.was_suspected_within(home, SETTLED_AFTER, now);
-            let is_catching_up = self.cx.catch_up.get(&home).is_some_and(|it| it.is_in_use(now));
+            let is_catching_up =
+                self.cx.budgets.catch_up.get(&home).is_some_and(|it| it.is_in_use(now));
             return (cell.is_settled(now, home) && !has_stalled && !is_catching_up).then_some(home);
         }
         // Hosts whose disks are all about as slow would otherwise pass the group round and round.
         let is_any_help = |&host: &NodeId| {
             reason == Reason::Leaving
-                || self.cx.is_unreached()
+                || self.cx.condition.unreached.is_present()
                 || cell.sync_time(host) <= NEGLIGIBLE.max(cell.sync_time(cell.me) / 2)
         };
         let able = members.voters.iter().copied().filter(is_ready).filter(is_any_help);
@@ -127,7 +132,7 @@ impl Leading<'_> {
     /// Whether that host should lead though it is degraded, because this one's players get no turns.
     fn is_last_resort(&self, host: NodeId) -> bool {
         let cell = &self.cx.cell;
-        self.cx.is_unreached()
+        self.cx.condition.unreached.is_present()
             && self.leader.live_rooms > 0
             && cell.is_merely_slow(self.cx.now, host)
             && !cell.is_unreached(host)

@@ -76,7 +76,7 @@ impl Leading<'_> {
         }
         let compact = Command::Compact {
             elapsed_s: elapsed.as_secs() as u32,
-            unix_s: self.cx.unix_s,
+            unix_s: self.cx.wall_clock.unix_s(),
             tablet_rows_min: Needs::<2>::met_by(self.cx.formats.in_use)
                 .map(|_| self.cx.config.tablet_rows_min),
         };
@@ -101,7 +101,7 @@ impl Leading<'_> {
         }
     }
 
-    /// Proposes this host's list of accepted losses if the log's differs. It does if the order came before
+    /// Proposes this host's list of accepted losses if the log's differs. It does if the command came before
     /// this replica led, or a segment has since been found or deleted.
     fn save_given_up_segments(&mut self) {
         let numbers = self.cx.segments.given_up(self.consensus.group);

@@ -35,7 +35,7 @@ impl Page {
                 }
                 break;
             };
-            let rest = match cx.blocks.get((self.room, number)) {
+            let rest = match cx.caches.blocks.get((self.room, number)) {
                 Some(block) => turns_from(block, self.next),
                 None if cx.now < self.due && cx.pending.may_wait(&self, number) => {
                     return cx.pending.wait_for_block(self, number, &mut cx.out);
@@ -70,7 +70,7 @@ pub fn block_read(
     let turns = turns.filter(|_| block.is_some());
     if let Some(block) = block {
         let bytes = block.turns.len() + block.reports.len() + size_of::<Block>();
-        cx.blocks.insert((room, number), block, bytes);
+        cx.caches.blocks.insert((room, number), block, bytes);
     }
     let segment = SegmentId { group: room.group(), number };
     let is_gone = cx.segments.is_gone(segment, &cx.cell);

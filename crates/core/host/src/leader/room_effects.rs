@@ -16,25 +16,13 @@ use ironfield_protocol::upstream::{ToEdge, Urgency};
 use ironfield_protocol::{MatchId, Time};
 use std::sync::Arc;
 
-/// The most bytes of snapshots that may have arrived at one host and not yet been checked. That is
-/// sixteen snapshots of the largest usual size. What a seat only says that it will send takes none.
-pub const UPLOADING_BYTES_MAX: u32 = 256 << 20;
-
-/// A snapshot this small is requested even when the host is at its limit, so that slow uploads of
-/// large ones cannot hold it up.
-const SMALL_SNAPSHOT_BYTES: u32 = 256 << 10;
-
-fn upload_len_max(uploading: u32) -> u32 {
-    if uploading > UPLOADING_BYTES_MAX { SMALL_SNAPSHOT_BYTES } else { u32::MAX }
-}
-
 impl Leading<'_> {
     pub(super) fn perform_room_effects(&mut self, slot: Slot) {
         let Some(hosted) = self.state.get(slot) else { return };
         let (room, term) = (hosted.id, self.leader.term);
         while let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot)
             && let Some(room_effect) =
-                sequencer.poll_within(self.cx.now, &hosted.room, upload_len_max(self.cx.uploading))
+                sequencer.poll_within(self.cx.now, &hosted.room, self.cx.budgets.uploads.len_max())
         {
             match room_effect {
                 RoomEffect::AskUpload { seat, turn } => {
@@ -51,7 +39,7 @@ impl Leading<'_> {
                 RoomEffect::Found { requester, before, snapshot } => {
                     if let Some(stored) = snapshot {
                         // This counts as a use, so that the cache keeps the bytes for the fetch.
-                        self.cx.snapshots.get((room, stored.name));
+                        self.cx.caches.snapshots.get((room, stored.name));
                     }
                     if let Some(feed) = subscribers.named(requester) {
                         let is_ranked = hosted.room.is_ranked();

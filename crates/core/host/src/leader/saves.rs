@@ -48,7 +48,7 @@ impl Leading<'_> {
 
     pub(super) fn write_to_archive(&mut self, room: MatchId, stored: StoredSnapshot) {
         let task = SnapshotTask { room, term: self.leader.term, header: stored.header };
-        match self.cx.snapshots.get((room, stored.name)).cloned() {
+        match self.cx.caches.snapshots.get((room, stored.name)).cloned() {
             Some(packed) => self.cx.out.job(Job::ArchiveSnapshot { task, packed }),
             None => self.on_snapshot_archived(task, false),
         }

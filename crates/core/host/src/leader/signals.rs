@@ -22,7 +22,11 @@ impl Subscribers {
     ) {
         if departed.contains(from)
             || payload.len() > SIGNAL_BYTES_MAX
-            || !self.signal_rates.entry(from).or_default().admit(cx.now, to, SignalRate::ROOM_BURST)
+            || !self.signal_rates.entry(from).or_default().accept(
+                cx.now,
+                to,
+                SignalRate::ROOM_BURST,
+            )
         {
             return;
         }

@@ -55,7 +55,7 @@ impl Leading<'_> {
         sample.lag_turns = if is_playing { lag_turns(hosted, seat, sample.lag_turns) } else { 0 };
         let start = hosted.room.started_unix_s().filter(|_| is_playing).map(start_second);
         let (at_ms, conn) =
-            (self.cx.unix_ms_at(self.cx.now), (holder.conn ^ holder.conn >> 16) as u16);
+            (self.cx.wall_clock.unix_ms_at(self.cx.now), (holder.conn ^ holder.conn >> 16) as u16);
         self.cx.timelines.note(
             self.cx.now,
             hosted.id,
@@ -107,8 +107,10 @@ impl Leading<'_> {
         };
         let earlier =
             |at_ms: u64, by_ms: u32| at_ms.saturating_sub(by_ms.into()).max(1000 * started_s);
-        let until_ms =
-            earlier(self.cx.unix_ms_at(self.cx.now), stall.ago_ms.min(REPORTED_WITHIN_MS));
+        let until_ms = earlier(
+            self.cx.wall_clock.unix_ms_at(self.cx.now),
+            stall.ago_ms.min(REPORTED_WITHIN_MS),
+        );
         let wait = Wait { from_ms: earlier(until_ms, stall.wait_ms), until_ms, turn: stall.turn };
         let near = EDGE_LOST_WITHIN_S * u32::from(hosted.room.spec().turn_hz);
         let lost_at = led.subscribers.places[seat].edge_lost_at;

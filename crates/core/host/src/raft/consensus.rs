@@ -182,7 +182,7 @@ impl Consensus {
 
     /// Handles one Raft message from another replica.
     pub fn step(&mut self, from: NodeId, mut message: RaftMessage, cx: &mut Context) {
-        if !self.admits(from, &mut message, cx) {
+        if !self.accepts(from, &mut message, cx) {
             return;
         }
         if let Some(backlog) = &mut self.backlog {
@@ -264,7 +264,7 @@ impl Consensus {
     }
 
     /// Whether the crate may see this message. A heartbeat's commit index may be lowered first.
-    fn admits(&self, from: NodeId, message: &mut RaftMessage, cx: &Context) -> bool {
+    fn accepts(&self, from: NodeId, message: &mut RaftMessage, cx: &Context) -> bool {
         let log = &self.node.raft.raft_log;
         // The crate takes term 0 for a local message, and trusts the numbers that it is given.
         if message.term == 0 || message.term.max(message.at.index) > NUMBER_MAX || from == cx.me() {
@@ -380,7 +380,7 @@ impl Consensus {
         let place = ahead.filter(|&voter| Some(voter) != self.last_leader).count() as u32;
         let reluctance = if cx.should_not_lead() { RELUCTANT_STEPS } else { 0 };
         let response_time = || cx.cell.quorum_response_time(cx.now, &self.members);
-        self.timer.due(place, reluctance, response_time).max(cx.unsure_until)
+        self.timer.due(place, reluctance, response_time).max(cx.own_stalls.unsure_until())
     }
 
     /// Does what is due: a follower stands for election, and a leader sends a heartbeat or steps
@@ -418,7 +418,7 @@ impl Consensus {
             };
             self.members.voters.iter().filter(recent).count() >= self.members.majority()
         };
-        if cx.now < cx.unsure_until || is_answered_within(QUORUM_TIMEOUT) {
+        if cx.has_just_stalled() || is_answered_within(QUORUM_TIMEOUT) {
             return false;
         }
         let response_time = cx.cell.quorum_response_time(cx.now, &self.members);
@@ -515,7 +515,7 @@ impl Consensus {
         let is_responsive =
             |&&voter: &&NodeId| voter == cx.me() || self.has_saved(voter, 0, cx.now);
         let responsive = self.members.voters.iter().filter(is_responsive).count();
-        cx.now >= cx.unsure_until && responsive >= self.members.majority()
+        !cx.has_just_stalled() && responsive >= self.members.majority()
     }
 
     /// For how long this leader has had no answer from that follower.

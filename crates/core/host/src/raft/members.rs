@@ -32,10 +32,10 @@ pub struct Members {
 /// The record, in a group's log, by which a host holds a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invitation {
-    /// The replica's number, which is the position of the entry that admitted it. So no number is
+    /// The replica's number, which is the position of the entry that invited it. So no number is
     /// used twice, and a later replica has a higher one.
     pub number: Position,
-    /// The host's latest incarnation, as far as the founder or the leader knew.
+    /// The host's latest incarnation, as far as the creator or the leader knew.
     pub incarnation: Incarnation,
 }
 
@@ -50,11 +50,11 @@ pub enum Change {
 
 impl Members {
     /// The members of a new group.
-    pub fn founders(voters: impl IntoIterator<Item = (NodeId, Incarnation)>) -> Members {
+    pub fn initial(voters: impl IntoIterator<Item = (NodeId, Incarnation)>) -> Members {
         let mut members = Members::default();
         for (host, incarnation) in voters {
-            members.apply(Position::FOUNDING, &Change::AddLearner(host, incarnation));
-            members.apply(Position::FOUNDING, &Change::Promote(host, Incarnations::default()));
+            members.apply(Position::BOOTSTRAP, &Change::AddLearner(host, incarnation));
+            members.apply(Position::BOOTSTRAP, &Change::Promote(host, Incarnations::default()));
         }
         members
     }

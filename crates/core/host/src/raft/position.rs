@@ -16,5 +16,5 @@ pub struct Position {
 
 impl Position {
     /// Where every group's log begins.
-    pub const FOUNDING: Position = Position { term: 1, index: 1 };
+    pub const BOOTSTRAP: Position = Position { term: 1, index: 1 };
 }

@@ -31,13 +31,13 @@ impl Survey {
             || copies.len() == 1 && damaged.values().any(|only| is_last_copy_short(only, last))
     }
 
-    /// Whether some disk shows that the group was founded, and none that it ever saved anything.
-    pub fn shows_only_a_founding(&self) -> bool {
+    /// Whether some disk shows that the group was bootstrapped, and none that it ever saved anything.
+    pub fn shows_only_a_bootstrap(&self) -> bool {
         let damaged = self.damaged();
         self.best().is_none()
             && self.known_commit() == Position::default()
             && damaged.values().all(is_empty)
-            && damaged.values().any(|extent| extent.last >= Position::FOUNDING)
+            && damaged.values().any(|extent| extent.last >= Position::BOOTSTRAP)
     }
 
     /// The extents of the replicas whose disks have lost something that still matters. A voter that has not
@@ -98,8 +98,8 @@ fn dismiss_doubts_of_learners(
 /// One replica that merely cannot tell is no sign of a loss, or no wiped disk could be replaced
 /// after a power cut.
 fn may_be_short(best: Option<BestLog>, damaged: &BTreeMap<NodeId, Extent>) -> bool {
-    // If no disk has a checkpoint, everything but the group's founding is lost.
-    let last = best.map_or(Position::FOUNDING, |best| best.last);
+    // If no disk has a checkpoint, everything but the group's bootstrap is lost.
+    let last = best.map_or(Position::BOOTSTRAP, |best| best.last);
     let in_doubt = damaged.iter().filter(|&(&host, extent)| {
         extent.open_ended && best.is_none_or(|best| best.members.contains(host))
     });
@@ -107,16 +107,16 @@ fn may_be_short(best: Option<BestLog>, damaged: &BTreeMap<NodeId, Extent>) -> bo
         || in_doubt.count() >= COPIES_TO_COMMIT
 }
 
-/// The entry after a group's founding only opens the first leader's term, and so holds nothing.
+/// The entry after a group's bootstrap only opens the first leader's term, and so holds nothing.
 fn is_empty(extent: &Extent) -> bool {
-    extent.last.index <= Position::FOUNDING.index + 1 && extent.commit <= Position::FOUNDING.index
+    extent.last.index <= Position::BOOTSTRAP.index + 1 && extent.commit <= Position::BOOTSTRAP.index
 }
 
 /// Whether the only copy of a log may lack a committed entry. A group that has committed anything
 /// had a second copy. So here the replicas that hold nothing cannot be believed: one of them has
 /// lost it.
 fn is_last_copy_short(only: &Extent, intact_to: Position) -> bool {
-    let is_short = only.commit > Position::FOUNDING.index && only.may_exceed(intact_to);
+    let is_short = only.commit > Position::BOOTSTRAP.index && only.may_exceed(intact_to);
     if is_short {
         cov_mark::hit!(last_copy_of_a_log_is_damaged);
     }
@@ -180,13 +180,13 @@ mod tests {
     fn the_lost_tail_of_the_only_copy_may_have_been_committed_with_a_copy_that_is_gone() {
         assert!(is_last_copy_short(&reached(at(3, 25), 23), at(2, 24)));
         assert!(!is_last_copy_short(&reached(at(2, 24), 23), at(2, 24)));
-        assert!(!is_last_copy_short(&reached(at(2, 2), 1), Position::FOUNDING));
+        assert!(!is_last_copy_short(&reached(at(2, 2), 1), Position::BOOTSTRAP));
     }
 
     #[test]
     fn with_no_checkpoint_left_only_a_group_that_saved_nothing_is_given_up() {
         let alone = |extent| may_be_short(None, &[(NodeId(1), extent)].into());
-        assert!(!alone(reached(Position::FOUNDING, 1)));
+        assert!(!alone(reached(Position::BOOTSTRAP, 1)));
         assert!(!alone(reached(at(2, 2), 1)));
         assert!(alone(reached(at(2, 3), 1)));
         assert!(alone(reached(at(2, 2), 2)));

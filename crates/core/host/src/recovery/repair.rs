@@ -150,7 +150,7 @@ impl Repair {
             return Verdict::AskAgain { at: cx.now };
         }
         // Should such a group have had matches after all, no disk has their turns, and their ids keep them from being denied.
-        let is_abandoned = survey.shows_only_a_founding()
+        let is_abandoned = survey.shows_only_a_bootstrap()
             && cx.cell.stands_by(findings.group)
             && cx.cell.last_leader(findings.group).is_none();
         self.blocked = survey.may_lack_a_committed_entry() && !is_abandoned;
@@ -184,7 +184,7 @@ impl Repair {
         if !is_complete && cx.now < gathering.until {
             return Some(Verdict::Wait);
         }
-        cx.transfers.release(findings.group);
+        cx.budgets.transfers.release(findings.group);
         if !is_complete {
             return Some(Verdict::AskAgain { at: cx.now });
         }

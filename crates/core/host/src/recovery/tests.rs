@@ -57,14 +57,15 @@ fn queried(logs: [&Log; 2], cx: &mut Context) -> Box<Recovery> {
 
 #[test]
 fn the_log_with_the_newest_term_is_copied_though_another_is_longer() {
-    let (newest, longest) = (log(Position::FOUNDING, &[2, 3]), log(Position::FOUNDING, &[2, 2, 2]));
+    let (newest, longest) =
+        (log(Position::BOOTSTRAP, &[2, 3]), log(Position::BOOTSTRAP, &[2, 2, 2]));
     assert_eq!(source(&queried([&newest, &longest], &mut context(1))), Some(2));
     assert_eq!(source(&queried([&longest, &newest], &mut context(1))), Some(3));
 }
 
 #[test]
 fn an_answer_to_an_earlier_query_does_not_count() {
-    let (cx, held) = (&mut context(1), log(Position::FOUNDING, &[2]));
+    let (cx, held) = (&mut context(1), log(Position::BOOTSTRAP, &[2]));
     let earlier = Recovery::new(GROUP, None, None, cx).nonce;
     let mut recovery = Recovery::new(GROUP, None, None, cx);
     let current = recovery.nonce;
@@ -75,7 +76,7 @@ fn an_answer_to_an_earlier_query_does_not_count() {
 
 #[test]
 fn an_answer_stops_counting_when_its_host_has_a_later_incarnation() {
-    let (cx, held) = (&mut context(1), log(Position::FOUNDING, &[2]));
+    let (cx, held) = (&mut context(1), log(Position::BOOTSTRAP, &[2]));
     let mut recovery = Recovery::new(GROUP, None, None, cx);
     let nonce = recovery.nonce;
     answer(&mut recovery, 2, nonce, &held, cx);
@@ -87,7 +88,7 @@ fn an_answer_stops_counting_when_its_host_has_a_later_incarnation() {
 
 #[test]
 fn a_copied_log_is_taken_only_if_it_was_asked_for_and_is_as_good_as_was_promised() {
-    let (promised, shorter) = (log(Position::FOUNDING, &[2, 2]), log(Position::FOUNDING, &[2]));
+    let (promised, shorter) = (log(Position::BOOTSTRAP, &[2, 2]), log(Position::BOOTSTRAP, &[2]));
     for (copied, nonce_error, is_taken) in
         [(&promised, 0, true), (&promised, 1, false), (&shorter, 0, false)]
     {
@@ -100,7 +101,7 @@ fn a_copied_log_is_taken_only_if_it_was_asked_for_and_is_as_good_as_was_promised
 
 #[test]
 fn a_replica_comes_back_in_the_highest_term_heard_of_with_its_vote_spent() {
-    let (best, mut candidate) = (log(Position::FOUNDING, &[2, 2]), log(Position::FOUNDING, &[2]));
+    let (best, mut candidate) = (log(Position::BOOTSTRAP, &[2, 2]), log(Position::BOOTSTRAP, &[2]));
     candidate.hard_state.term = 7;
     let cx = &mut context(1);
     let mut recovery = queried([&best, &candidate], cx);
@@ -111,7 +112,7 @@ fn a_replica_comes_back_in_the_highest_term_heard_of_with_its_vote_spent() {
 
 #[test]
 fn a_replica_that_fell_behind_takes_a_copy_that_it_asked_for_on_an_earlier_occasion() {
-    let (own, leaders) = (log(Position::FOUNDING, &[2]), log(Position::FOUNDING, &[2, 2]));
+    let (own, leaders) = (log(Position::BOOTSTRAP, &[2]), log(Position::BOOTSTRAP, &[2, 2]));
     let cx = &mut context(1);
     let earlier = Recovery::behind(GROUP, own.clone(), NodeId(2), cx).copy_nonce;
     let mut recovery = Recovery::behind(GROUP, own, NodeId(2), cx);
@@ -122,7 +123,7 @@ fn a_replica_that_fell_behind_takes_a_copy_that_it_asked_for_on_an_earlier_occas
 /// Whether host 1, whose disk has lost an unknown part of the log, declares the log lost. Host 2
 /// has an intact log in which host 4 is a learner, and host 4 reports the damage `learner`.
 fn is_log_lost(host_3_has_the_log: bool, learner: Extent) -> bool {
-    let (cx, mut held) = (&mut context(1), log(Position::FOUNDING, &[2, 2]));
+    let (cx, mut held) = (&mut context(1), log(Position::BOOTSTRAP, &[2, 2]));
     held.checkpoint.members.learners.push(NodeId(4));
     let extent = Extent { open_ended: true, ..Extent::of(&held) };
     let damage = Damage { extent, ..Damage::default() };
@@ -166,9 +167,9 @@ fn a_learners_doubt_counts_if_it_may_have_been_promoted_in_the_lost_part_of_the_
 #[test]
 fn a_learner_fetches_again_the_segments_that_are_left_from_an_earlier_stay() {
     for (me, is_learner) in [(1, false), (4, true)] {
-        let (cx, mut held) = (&mut context(me), log(Position::FOUNDING, &[2]));
+        let (cx, mut held) = (&mut context(me), log(Position::BOOTSTRAP, &[2]));
         held.checkpoint.members.learners.push(NodeId(4));
-        held.checkpoint.segments.insert(Default::default(), Position::FOUNDING);
+        held.checkpoint.segments.insert(Default::default(), Position::BOOTSTRAP);
         cx.segments.on_stored(crate::SegmentId { group: GROUP, number: Default::default() });
         Recovery::new(GROUP, None, None, cx).adopt(held, cx);
         assert_eq!(cx.segments.is_fetching(GROUP, &cx.cell), is_learner);
@@ -191,8 +192,8 @@ fn gathering(intact: &Log, cx: &mut Context) -> Vec<Recovery> {
 
 #[test]
 fn replicas_that_were_gathering_pieces_copy_the_log_that_a_peer_has_repaired_meanwhile() {
-    let (cx, repaired) = (&mut context(1), log(Position::FOUNDING, &[2, 2]));
-    for mut recovery in gathering(&log(Position::FOUNDING, &[2]), cx) {
+    let (cx, repaired) = (&mut context(1), log(Position::BOOTSTRAP, &[2, 2]));
+    for mut recovery in gathering(&log(Position::BOOTSTRAP, &[2]), cx) {
         let nonce = recovery.nonce;
         answer(&mut recovery, 2, nonce, &repaired, cx);
         assert!(source(&recovery) == Some(2) && !recovery.waits_for_transfer());
@@ -201,7 +202,7 @@ fn replicas_that_were_gathering_pieces_copy_the_log_that_a_peer_has_repaired_mea
 
 #[test]
 fn replicas_that_lose_a_peer_while_gathering_pieces_hold_others_up_only_until_their_timeout() {
-    let (cx, held) = (&mut context(1), log(Position::FOUNDING, &[2]));
+    let (cx, held) = (&mut context(1), log(Position::BOOTSTRAP, &[2]));
     let mut stranded = gathering(&held, cx);
     let mut other = queried([&held, &held], cx);
     assert!(other.waits_for_transfer());

@@ -49,6 +49,8 @@ impl<K: Ord + Copy, V> Cache<K, V> {
         self.bytes += bytes;
         self.by_use.insert(self.uses, key);
         self.entries.insert(key, Cached { value, bytes, used: self.uses });
+        debug_assert_eq!(self.entries.len(), self.by_use.len());
+        debug_assert!(self.bytes <= self.budget || self.entries.len() == 1, "over its budget");
         evicted
     }
 

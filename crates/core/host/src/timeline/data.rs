@@ -6,6 +6,7 @@ use super::spans::{Span, Spans};
 use ironfield_protocol::line::{Endpoint, SAMPLE_EVERY};
 use ironfield_protocol::smoothness::minutes_of;
 use ironfield_protocol::{Seat, TurnNumber};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -68,11 +69,12 @@ pub struct Connection {
 }
 
 /// Where a seat's stall arose.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
     /// The whole match waited.
     Room,
+    /// The player's edge was late, or failed.
     Edge,
     /// The servers were on time, so it was the player's line or device.
     Player,

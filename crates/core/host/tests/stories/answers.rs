@@ -11,7 +11,7 @@ fn made_up_id(number: u64) -> MatchId {
     MatchId::new(CellId(0), GroupId([9; 6]), number)
 }
 
-/// The others may have founded the group since, and this host has no sign yet that it is missing
+/// The others may have bootstrapped the group since, and this host has no sign yet that it is missing
 /// news.
 #[test]
 fn a_host_that_has_only_just_been_cut_off_denies_nothing() {

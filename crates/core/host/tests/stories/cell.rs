@@ -142,6 +142,8 @@ pub struct Cell {
     pub revoked: Vec<FeedId>,
     /// The seats that were asked to upload a snapshot, in order.
     pub asked_to_upload: Vec<Seat>,
+    /// Each host that has suspected the edge of a node, and that node.
+    pub suspected_edges: BTreeSet<(NodeId, NodeId)>,
     hosts: BTreeMap<NodeId, Host>,
     /// The segments that hosts have exported. An index into this stands for a file's bytes, which
     /// only the storage crate understands.
@@ -267,6 +269,17 @@ impl Cell {
     pub fn hold_from(&self, host: NodeId, id: MatchId) -> Option<u64> {
         let replica = self.hosts.get(&host)?.active_replicas().find(|it| it.group == id.group());
         replica.map(|it| it.hold_from)
+    }
+
+    /// How many committed entries the host's replica has yet to apply.
+    pub fn unapplied(&self, host: NodeId, id: MatchId) -> u64 {
+        let replica =
+            self.hosts[&host].active_replicas().find(|it| it.group == id.group()).unwrap();
+        replica.log.hard_state.commit - replica.applied
+    }
+
+    pub fn vouches_until(&self, host: NodeId) -> Time {
+        self.hosts[&host].vouches_until()
     }
 
     pub fn possible_members(&self, host: NodeId, id: MatchId) -> Vec<NodeId> {
@@ -562,6 +575,7 @@ impl Cell {
                 self.relayed_before_withdrawals.push(self.relayed.len());
             }
             ToEdge::Revoked { feed, .. } => self.revoked.push(feed),
+            ToEdge::Suspects { node } => _ = self.suspected_edges.insert((from, node)),
             ToEdge::Relayed { bytes, .. } => self.relayed.push((self.now, bytes.to_vec())),
             _ => {}
         }

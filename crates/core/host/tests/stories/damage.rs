@@ -181,45 +181,45 @@ fn reports_that_are_on_no_disk_cost_neither_the_replay_nor_the_flags_of_other_tu
     assert!(!status.turns_lost);
 }
 
-/// Host 2 founds a group that nobody else hears of, and damage then takes the founding and an unknown
+/// Host 2 bootstraps a group that nobody else hears of, and damage then takes the bootstrap and an unknown
 /// amount more. Hosts 1 to `hosts` run afterwards.
-fn assert_a_lost_founding_is_given_up(hosts: u32) {
-    let (mut cell, founder) = (Cell::new(3), NodeId(2));
+fn assert_a_lost_bootstrap_is_given_up(hosts: u32) {
+    let (mut cell, creator) = (Cell::new(3), NodeId(2));
     cell.run_ms(4000);
-    let (older, mut disk) = (cell.overview(founder).groups.len(), cell.disks[&founder].clone());
-    cell.cut_off.insert(founder);
-    assert!(cell.call(founder, Call::Allocate).is_err());
-    assert_eq!(cell.overview(founder).groups.len(), older + 1);
-    cell.stop(founder);
-    let later = &cell.disks[&founder];
+    let (older, mut disk) = (cell.overview(creator).groups.len(), cell.disks[&creator].clone());
+    cell.cut_off.insert(creator);
+    assert!(cell.call(creator, Call::Allocate).is_err());
+    assert_eq!(cell.overview(creator).groups.len(), older + 1);
+    cell.stop(creator);
+    let later = &cell.disks[&creator];
     disk.damaged_end = later.summaries[&(disk.batches.last().unwrap().0 + 1)].clone();
     disk.marker = later.marker.clone();
-    cell.disks.insert(founder, disk);
+    cell.disks.insert(creator, disk);
     for host in (4..=hosts).map(NodeId) {
         cell.disks.insert(host, Disk::default());
         cell.start(host);
     }
     cell.cut_off.clear();
-    cell.restart(founder);
+    cell.restart(creator);
     [1, 3].into_iter().for_each(|host| cell.restart(NodeId(host)));
     cell.run_ms(30_000);
-    let groups = cell.overview(founder).groups;
+    let groups = cell.overview(creator).groups;
     if let Some(stopped) = groups.iter().find(|group| group.log_lost) {
-        assert_eq!(cell.call(founder, Call::AcceptDamage(stopped.id)), Ok(Reply::Done));
+        assert_eq!(cell.call(creator, Call::AcceptDamage(stopped.id)), Ok(Reply::Done));
         cell.run_ms(10_000);
-        assert_eq!(cell.stats(founder).groups_recovering, 0);
-        panic!("an empty group needed an order");
+        assert_eq!(cell.stats(creator).groups_recovering, 0);
+        panic!("an empty group needed a command");
     }
-    assert_eq!(cell.stats(founder).groups_recovering, 0);
+    assert_eq!(cell.stats(creator).groups_recovering, 0);
 }
 
 #[test]
 fn a_founding_that_only_a_damaged_disk_had_is_given_up() {
-    assert_a_lost_founding_is_given_up(3);
+    assert_a_lost_bootstrap_is_given_up(3);
 }
 
 /// No log names the members, so the new host's blank disk could be taken for a second copy that has been wiped.
 #[test]
 fn a_founding_that_only_a_damaged_disk_had_is_given_up_beside_a_new_host() {
-    assert_a_lost_founding_is_given_up(4);
+    assert_a_lost_bootstrap_is_given_up(4);
 }

@@ -83,7 +83,7 @@ fn a_key_group_is_founded_again_only_when_no_host_can_still_have_it() {
     assert!(hosts.iter().all(|&host| cell.call(host, Call::Init).is_err()));
     cell.call(b, Call::AcceptLoss(a)).unwrap();
     cell.run_ms(8000);
-    // That order did not cover the two wiped disks.
+    // That command did not cover the two wiped disks.
     assert_eq!(cell.call(hosts[0], Call::Init), Ok(Reply::Done));
     cell.run_ms(2000);
     assert!(hosts.iter().all(|&host| cell.overview(host).ready));
@@ -128,7 +128,7 @@ fn a_new_cell_is_ready_after_init_though_two_of_five_hosts_never_came_up() {
     assert!(cell.overview(NodeId(1)).ready);
 }
 
-/// Its next bulletin would withdraw the loss, so the order would be answered and then come to
+/// Its next bulletin would withdraw the loss, so the command would be answered and then come to
 /// nothing.
 #[test]
 fn the_loss_of_a_host_that_runs_but_cannot_be_dialled_is_refused() {
@@ -188,29 +188,29 @@ fn a_host_that_missed_the_withdrawal_of_a_loss_does_not_act_on_that_loss() {
     assert_turns_flow(&mut cell);
 }
 
-/// The order as the API gives it, with the version that it has just read.
-fn as_of_now(cell: &mut Cell, host: NodeId, order: Call) -> Call {
+/// The command as the API gives it, with the version that it has just read.
+fn as_of_now(cell: &mut Cell, host: NodeId, command: Call) -> Call {
     let known = cell.overview(NodeId(1)).versions.into_iter().find(|known| known.0 == host);
-    Call::AsOf(known.map_or(0, |known| known.1), Box::new(order))
+    Call::AsOf(known.map_or(0, |known| known.1), Box::new(command))
 }
 
 #[test]
 fn a_late_copy_of_an_order_does_not_undo_a_later_one() {
     let (first, second, host) = (NodeId(1), NodeId(2), NodeId(4));
-    for order in [Call::GiveUp { host, given_up: true }, Call::AcceptLoss(host)] {
+    for command in [Call::GiveUp { host, given_up: true }, Call::AcceptLoss(host)] {
         for has_arrived_before in [true, false] {
-            cov_mark::check!(late_order_refused);
+            cov_mark::check!(late_command_refused);
             let mut cell = Cell::new(4);
             cell.stop(host);
             cell.run_ms(1000);
-            let order = as_of_now(&mut cell, host, order.clone());
+            let command = as_of_now(&mut cell, host, command.clone());
             if has_arrived_before {
-                assert_eq!(cell.call(first, order.clone()), Ok(Reply::Done));
+                assert_eq!(cell.call(first, command.clone()), Ok(Reply::Done));
             }
             let undo = as_of_now(&mut cell, host, Call::GiveUp { host, given_up: false });
             assert_eq!(cell.call(first, undo).is_ok(), has_arrived_before);
             cell.run_ms(10);
-            assert!(matches!(cell.call(second, order), Err(Refusal::Invalid(_))));
+            assert!(matches!(cell.call(second, command), Err(Refusal::Invalid(_))));
             assert_eq!(cell.overview(second).hosts[3].health, Health::Silent);
         }
     }

@@ -39,7 +39,7 @@ fn is_led(cell: &mut Cell, hosts: &[NodeId], id: MatchId) -> bool {
 }
 
 /// The group must stand still through a power cut, and be sealed once one host is given the command.
-fn assert_waits_for_the_order(cell: &mut Cell, hosts: &[NodeId], id: MatchId) {
+fn assert_waits_for_the_command(cell: &mut Cell, hosts: &[NodeId], id: MatchId) {
     for _before_and_after_a_power_cut in 0..2 {
         cell.run_ms(8000);
         assert!(is_stopped(cell, hosts, id) && !is_led(cell, hosts, id));
@@ -76,7 +76,7 @@ fn two_disks_that_show_that_they_forgot_stop_their_group_until_the_order() {
         let mut cell = Cell::new(3);
         let (id, hosts, backups) = leave_the_third_behind(&mut cell, 0);
         (0..2).for_each(|at| come_back(&mut cell, hosts[at], returns[at], &backups[at]));
-        assert_waits_for_the_order(&mut cell, &hosts, id);
+        assert_waits_for_the_command(&mut cell, &hosts, id);
     }
 }
 
@@ -103,7 +103,7 @@ fn two_backups_that_the_third_host_heard_later_stop_their_group_though_all_have_
         if is_third_rebooted {
             cell.start(hosts[2]);
         }
-        assert_waits_for_the_order(&mut cell, &hosts, id);
+        assert_waits_for_the_command(&mut cell, &hosts, id);
     }
 }
 
@@ -121,7 +121,7 @@ fn late_frames_of_a_superseded_incarnation_show_that_its_disk_is_old() {
     cell.run_ms(50);
     cell.cut_links.clear();
     cell.release();
-    assert_waits_for_the_order(&mut cell, &hosts, id);
+    assert_waits_for_the_command(&mut cell, &hosts, id);
 }
 
 #[test]
@@ -129,7 +129,7 @@ fn a_host_outside_the_group_is_a_witness_too() {
     let mut cell = Cell::new(4);
     let (id, hosts, backups) = leave_the_third_behind(&mut cell, 0);
     (0..2).for_each(|at| come_back(&mut cell, hosts[at], RestoredAndRebooted, &backups[at]));
-    assert_waits_for_the_order(&mut cell, &hosts, id);
+    assert_waits_for_the_command(&mut cell, &hosts, id);
 }
 
 #[test]
@@ -148,7 +148,7 @@ fn backups_from_before_an_accepted_loss_are_not_believed_after_it() {
     cell.run_ms(3000);
     cell.cut_off.clear();
     (0..2).for_each(|at| come_back(&mut cell, hosts[at], Restored, &backups[at]));
-    assert_waits_for_the_order(&mut cell, &hosts, id);
+    assert_waits_for_the_command(&mut cell, &hosts, id);
 }
 
 #[test]
@@ -168,7 +168,7 @@ fn a_host_that_was_taken_for_lost_does_not_revive_a_group_whose_other_disks_were
         }
     }
     cell.start(c);
-    assert_waits_for_the_order(&mut cell, &hosts, id);
+    assert_waits_for_the_command(&mut cell, &hosts, id);
 }
 
 #[test]
@@ -238,7 +238,7 @@ fn a_turn_that_one_disk_is_known_to_have_lost_is_not_given_up_beside_a_backup() 
     cell.cut_off.clear();
     come_back(&mut cell, b, RestoredAndRebooted, &backup);
     [a, c].into_iter().for_each(|host| cell.start(host));
-    assert_waits_for_the_order(&mut cell, &hosts, id);
+    assert_waits_for_the_command(&mut cell, &hosts, id);
 }
 
 /// Moves every group from hosts 1 to 3 onto hosts 4 to 6, and then cuts the power.
@@ -340,12 +340,12 @@ fn a_late_copy_of_the_order_does_not_accept_a_second_loss() {
     };
     wipe_two(&mut cell);
     let view = cell.overview(a).groups.into_iter().find(|view| view.id == id.group()).unwrap();
-    let order = Call::AsOf(view.term, Box::new(Call::AcceptDamage(id.group())));
+    let command = Call::AsOf(view.term, Box::new(Call::AcceptDamage(id.group())));
     (0..2).for_each(|at| come_back(&mut cell, hosts[at], RestoredAndRebooted, &own[at]));
     cell.run_ms(8000);
     assert!(is_led(&mut cell, &hosts, id));
     wipe_two(&mut cell);
-    assert!(matches!(cell.call(a, order), Err(Refusal::NoEffect(_))));
+    assert!(matches!(cell.call(a, command), Err(Refusal::NoEffect(_))));
     assert!(is_stopped(&mut cell, &hosts, id));
 }
 
@@ -362,25 +362,25 @@ fn a_match_is_cut_off_at_a_learners_log_if_the_loss_of_all_its_voters_logs_is_ac
     };
     while !has_joined(&mut cell) {}
     voters.into_iter().for_each(|host| come_back(&mut cell, host, Wiped, &Disk::default()));
-    assert_waits_for_the_order(&mut cell, &hosts, id);
+    assert_waits_for_the_command(&mut cell, &hosts, id);
 }
 
 #[test]
 fn a_witness_is_believed_however_often_two_backups_have_restarted_while_it_was_down() {
-    for founds_groups in [false, true] {
+    for bootstraps_groups in [false, true] {
         let mut cell = Cell::new(3);
         let (id, hosts @ [a, b, c], backups) = leave_the_third_behind(&mut cell, 2000);
         cell.stop(c);
         (0..2).for_each(|at| come_back(&mut cell, hosts[at], RestoredAndRebooted, &backups[at]));
         for _ in 0..12 {
             cell.run_ms(600);
-            if founds_groups {
+            if bootstraps_groups {
                 cell.call(a, Call::Allocate).unwrap();
             }
             [a, b].into_iter().for_each(|host| cell.start(host));
         }
         cell.restart(c);
-        assert_waits_for_the_order(&mut cell, &hosts, id);
+        assert_waits_for_the_command(&mut cell, &hosts, id);
     }
 }
 
@@ -463,7 +463,7 @@ fn a_run_on_empty_volumes_does_not_let_backups_pass() {
         (0..2).for_each(|at| come_back(&mut cell, hosts[at], Restored, &backups[at]));
         match how {
             Wiped => assert_is_cut_off(&mut cell, id),
-            _ => assert_waits_for_the_order(&mut cell, &hosts, id),
+            _ => assert_waits_for_the_command(&mut cell, &hosts, id),
         }
     }
 }
@@ -577,7 +577,7 @@ fn backups_do_not_pass_after_their_hosts_have_founded_another_cell() {
         found_other_cells_and_return(&mut cell, hosts, backups);
         match has_rebooted {
             true => assert_is_cut_off(&mut cell, id),
-            false => assert_waits_for_the_order(&mut cell, &hosts, id),
+            false => assert_waits_for_the_command(&mut cell, &hosts, id),
         }
     }
 }
@@ -585,20 +585,20 @@ fn backups_do_not_pass_after_their_hosts_have_founded_another_cell() {
 /// Nobody can tell a blank host that was never heard from one that has had the group and was wiped.
 #[test]
 fn one_backup_stops_no_group_that_was_founded_while_a_new_host_had_yet_to_start() {
-    let [founder, restored, away, new] = [1, 2, 3, 4].map(NodeId);
+    let [creator, restored, away, new] = [1, 2, 3, 4].map(NodeId);
     let mut cell = Cell::new(3);
     cell.stop(away);
-    cell.call(founder, Call::GiveUp { host: away, given_up: true }).unwrap();
+    cell.call(creator, Call::GiveUp { host: away, given_up: true }).unwrap();
     cell.disks.insert(new, Disk::default());
-    [founder, restored].into_iter().for_each(|host| cell.restart(host));
+    [creator, restored].into_iter().for_each(|host| cell.restart(host));
     cell.run_ms(5000);
     let backup = cell.disks[&restored].clone();
     let (id, _) = cell.play();
 
     come_back(&mut cell, restored, Restored, &backup);
-    [founder, away, new].into_iter().for_each(|host| cell.restart(host));
+    [creator, away, new].into_iter().for_each(|host| cell.restart(host));
     let before = cell.turns.len();
     cell.run_ms(10_000);
-    assert!(!is_stopped(&mut cell, &[founder, restored, away, new], id));
+    assert!(!is_stopped(&mut cell, &[creator, restored, away, new], id));
     assert!(cell.turns.len() > before + 50);
 }

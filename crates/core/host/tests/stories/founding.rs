@@ -75,7 +75,7 @@ fn a_host_that_dies_just_after_its_vote_does_not_hide_the_founding() {
 
 #[test]
 fn a_new_cell_that_lacks_a_host_waits_for_init_or_for_its_loss_to_be_accepted() {
-    for order in [Call::Init, Call::AcceptLoss(NodeId(1))] {
+    for command in [Call::Init, Call::AcceptLoss(NodeId(1))] {
         let running = [NodeId(2), NodeId(3)];
         let mut cell = new_cell(&running);
         cell.run_ms(5000);
@@ -84,7 +84,7 @@ fn a_new_cell_that_lacks_a_host_waits_for_init_or_for_its_loss_to_be_accepted() 
         assert_eq!(cell.call(running[0], Call::Allocate), Err(Refusal::Unavailable));
         assert_eq!(claim(&mut cell, &running, 1), None);
 
-        assert_eq!(cell.call(running[1], order), Ok(Reply::Done));
+        assert_eq!(cell.call(running[1], command), Ok(Reply::Done));
         cell.run_ms(1000);
         assert!(running.iter().all(|&host| cell.overview(host).ready));
         assert!(claim(&mut cell, &running, 1).is_some());
@@ -229,7 +229,7 @@ fn assert_an_unused_key_group_is_replaced(hosts: u32) {
         cell.run_ms(2000);
     }
     assert!(claim(&mut cell, &founders, 1).is_some());
-    assert!(!needs_init, "a key group that never had a key needed an order");
+    assert!(!needs_init, "a key group that never had a key needed a command");
 }
 
 #[test]

@@ -28,7 +28,7 @@ fn match_with_a_lost_segment() -> (Cell, MatchId, [NodeId; 3]) {
     (cell, id, hosts)
 }
 
-fn asks_for_the_order(cell: &mut Cell, host: NodeId, id: MatchId) -> bool {
+fn asks_for_the_command(cell: &mut Cell, host: NodeId, id: MatchId) -> bool {
     cell.overview(host).groups.iter().any(|view| view.turns_lost.contains(&id))
 }
 
@@ -37,7 +37,7 @@ fn the_accepted_loss_of_a_segment_outlasts_a_restart() {
     for after_ms in [0, 10_000] {
         let (mut cell, id, hosts) = match_with_a_lost_segment();
         let (accept, lost) = (|| Call::AcceptDamage(id.group()), first_segment(id));
-        assert!(asks_for_the_order(&mut cell, hosts[0], id));
+        assert!(asks_for_the_command(&mut cell, hosts[0], id));
         assert_eq!(cell.call(hosts[0], accept()), Ok(Reply::Done));
         cell.run_ms(after_ms);
         cell.disks.insert(hosts[1], Disk::default());
@@ -45,7 +45,7 @@ fn the_accepted_loss_of_a_segment_outlasts_a_restart() {
         cell.run_ms(30_000);
         for host in hosts {
             assert!(!cell.disks[&host].segments.contains_key(&lost));
-            assert!(!asks_for_the_order(&mut cell, host, id), "the order has been forgotten");
+            assert!(!asks_for_the_command(&mut cell, host, id), "the command has been forgotten");
             assert!(matches!(cell.call(host, accept()), Err(Refusal::NoEffect(_))));
         }
     }
@@ -66,7 +66,7 @@ fn the_order_does_not_cover_a_segment_that_was_found_and_is_lost_again() {
         }
         cell.run_ms(15_000);
         lose(&mut cell, lost);
-        assert!(asks_for_the_order(&mut cell, leader, id), "{found_on:?}");
+        assert!(asks_for_the_command(&mut cell, leader, id), "{found_on:?}");
     }
 }
 
@@ -113,7 +113,7 @@ fn a_joiner_is_not_sent_away_while_a_host_that_is_down_may_have_the_segment() {
     cell.run_ms(20_000);
     cell.stop(down);
     lose(&mut cell, first_segment(id));
-    assert!(asks_for_the_order(&mut cell, leader, id));
+    assert!(asks_for_the_command(&mut cell, leader, id));
     fetch_the_first_turn(&mut cell, leader, id);
     assert!(cell.lost_pages.is_empty() && cell.pages.iter().any(Vec::is_empty));
 }
@@ -140,7 +140,7 @@ fn a_joiner_is_not_sent_away_while_a_host_that_is_down_may_have_got_the_segment_
     take_from(&mut cell, c);
     cell.cut_links.clear();
     cell.run_ms(20_000);
-    assert!(asks_for_the_order(&mut cell, a, id));
+    assert!(asks_for_the_command(&mut cell, a, id));
     fetch_the_first_turn(&mut cell, a, id);
     assert!(cell.lost_pages.is_empty(), "the turns are called lost");
 
@@ -178,7 +178,7 @@ fn a_lost_segment_is_reported_though_a_former_holder_comes_back_without_it() {
     cell.disks.insert(replaced, Disk::default());
     cell.start(replaced);
     cell.run_ms(30_000);
-    assert!(asks_for_the_order(&mut cell, leader, id));
+    assert!(asks_for_the_command(&mut cell, leader, id));
 }
 
 #[test]

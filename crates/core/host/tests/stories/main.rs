@@ -1,6 +1,5 @@
 //! One story for each thing that a cell must survive. The simulator mixes them at random.
 
-mod admissions;
 mod answers;
 mod cell;
 mod cohorts;
@@ -8,6 +7,7 @@ mod damage;
 mod decisions;
 mod departures;
 mod disbanding;
+mod enrolments;
 mod feeds;
 mod forgetting;
 mod founding;
@@ -16,6 +16,7 @@ mod hold_trigger;
 mod identity;
 mod lagging;
 mod late_reports;
+mod lazy_followers;
 mod lingering;
 mod loading;
 mod lost_segments;
@@ -34,6 +35,7 @@ mod standing;
 mod unanimity;
 mod untraced;
 mod uploads;
+mod vouching;
 
 use cell::{Cell, Disk, MATCH_BYTES_MAX, create_call};
 use ironfield_core_host::{Call, Input, Refusal, Reply};

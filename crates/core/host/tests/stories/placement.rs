@@ -60,7 +60,7 @@ fn hosts_that_abandoned_a_founding_and_are_drawn_back_in_do_not_vote_twice() {
     let mut cell = Cell::new(3);
     cell.run_ms(4000);
     let key_group = cell.overview(NodeId(1)).groups[0].id;
-    let founded = |cell: &mut Cell, host| {
+    let bootstrapped = |cell: &mut Cell, host| {
         cell.overview(host).groups.into_iter().find(|group| group.id != key_group)
     };
     // Host 1 votes for itself, and is cut off before anybody hears of that term.
@@ -70,17 +70,20 @@ fn hosts_that_abandoned_a_founding_and_are_drawn_back_in_do_not_vote_twice() {
     cell.cut_off.extend(HOSTS);
     cell.run_ms(6000);
     assert!(cell.next_reply().is_err());
-    let voted_in = founded(&mut cell, NodeId(1)).unwrap().term;
-    assert!(voted_in > founded(&mut cell, NodeId(2)).unwrap().term);
+    let voted_in = bootstrapped(&mut cell, NodeId(1)).unwrap().term;
+    assert!(voted_in > bootstrapped(&mut cell, NodeId(2)).unwrap().term);
     cell.run_ms(6000);
-    assert!(founded(&mut cell, NodeId(1)).is_none() && founded(&mut cell, NodeId(2)).is_none());
+    assert!(
+        bootstrapped(&mut cell, NodeId(1)).is_none()
+            && bootstrapped(&mut cell, NodeId(2)).is_none()
+    );
 
     // Only now does host 3 get its invitation. The others remember their terms through a restart.
     [1, 2].into_iter().for_each(|host| cell.restart(NodeId(host)));
     cell.cut_off.clear();
     cell.release();
     cell.run_ms(1500);
-    let revived = founded(&mut cell, NodeId(1)).unwrap();
+    let revived = bootstrapped(&mut cell, NodeId(1)).unwrap();
     assert!(revived.leader.is_some() && revived.term > voted_in, "{revived:?}");
 }
 
@@ -115,13 +118,13 @@ fn a_host_whose_invitation_was_lost_joins_without_the_third() {
     cell.run_ms(30_000);
     assert_eq!(cell.stats(NodeId(2)).groups_recovering, 0);
     let held = [1, 2].map(|host| cell.stats(NodeId(host)));
-    // The key group, and the one group that was founded.
+    // The key group, and the one group that was bootstrapped.
     assert!(held.iter().all(|stats| stats.groups_led + stats.groups_followed == 2), "{held:?}");
 }
 
 #[test]
 fn a_group_whose_second_host_cannot_join_is_given_up_by_both() {
-    cov_mark::check!(founding_abandoned);
+    cov_mark::check!(bootstrap_abandoned);
     let mut cell = Cell::new(3);
     cell.run_ms(4000);
     let key_group = cell.overview(NodeId(2)).groups[0].id;
@@ -253,13 +256,13 @@ fn a_host_that_is_getting_its_group_back_leaves_a_new_match_to_the_others() {
 
 #[test]
 fn a_founding_that_nobody_joined_is_abandoned_though_its_founder_has_restarted() {
-    let (mut cell, founder) = (Cell::new(3), NodeId(1));
-    cell.cut_off.insert(founder);
-    assert!(cell.call(founder, Call::Allocate).is_err());
-    assert!(cell.overview(founder).groups.len() > 1);
-    cell.restart(founder);
+    let (mut cell, creator) = (Cell::new(3), NodeId(1));
+    cell.cut_off.insert(creator);
+    assert!(cell.call(creator, Call::Allocate).is_err());
+    assert!(cell.overview(creator).groups.len() > 1);
+    cell.restart(creator);
     cell.run_ms(30_000);
-    assert_eq!(cell.overview(founder).groups.len(), 1);
+    assert_eq!(cell.overview(creator).groups.len(), 1);
 }
 
 #[test]
@@ -335,7 +338,7 @@ fn a_group_is_founded_with_a_slow_host_if_the_third_is_dead() {
     assert!(cell.overview(home).hosts.iter().any(|it| it.health == Health::Degraded));
     let second = create(&mut cell, home);
     assert_ne!(second.group(), first.group());
-    assert_eq!(cell.overview(home).groups.len(), 3, "a founding was given up too soon");
+    assert_eq!(cell.overview(home).groups.len(), 3, "a bootstrap was given up too soon");
 }
 
 #[test]

@@ -84,7 +84,7 @@ fn groups_are_founded_on_hosts_that_the_gateway_reaches_while_there_are_enough()
     ping_for(&mut cell, &HOSTS, 5);
     for _ in 0..12 {
         let (_, replicas) = create_match(&mut cell);
-        assert!(replicas.iter().all(|host| HOSTS.contains(host)), "founded on {replicas:?}");
+        assert!(replicas.iter().all(|host| HOSTS.contains(host)), "bootstrapped on {replicas:?}");
         ping_for(&mut cell, &HOSTS, 1);
     }
 }

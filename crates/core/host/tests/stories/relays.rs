@@ -3,6 +3,7 @@
 use crate::cell::{Cell, create_call};
 use crate::ms;
 use ironfield_core_host::{Call, Reply};
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::upstream::RELAY_LEASE;
 use ironfield_protocol::{MatchId, MatchSpec, NodeId, Time};
 
@@ -116,4 +117,30 @@ fn start_fast_match(cell: &mut Cell, leader: NodeId, after: MatchId) {
     assert_eq!(id.group(), after.group());
     let spec = MatchSpec { turn_hz: 60, start_timeout_s: 0, ..MatchSpec::default() };
     cell.call(leader, create_call(id, spec)).unwrap();
+}
+
+/// A known issue. The leader notes when it sent each turn, and is never told what a follower relayed.
+#[test]
+#[should_panic(expected = "turns were relayed during the room's stall")]
+fn a_timeline_shows_no_stall_of_a_room_whose_turns_a_follower_relayed() {
+    let mut cell = Cell::new(3);
+    let (room, [leader, follower, _]) = cell.play();
+    cell.slow_segments.insert(leader);
+    let has_stalled = (0..600).any(|_| {
+        cell.ask_for_relay(follower, room, cell.turns.len() - 1);
+        cell.run_ms(100);
+        cell.longest_gap_since(cell.turns.len()) > ms(350)
+    });
+    assert!(has_stalled);
+    cell.write_segments();
+    cell.run_ms(1000);
+
+    let call = Call::Timeline(Needs::met_by(Format::NEWEST).unwrap(), room);
+    let Ok(Reply::Timeline(_, copy)) = cell.call(leader, call) else { panic!("no timeline") };
+    let unix_ms = |time: Time| 1000 * cell.unix_s + (time - Time::ZERO).as_millis() as u64;
+    for stall in &copy.timeline.stalls {
+        let during = stall.from_ms + 1..stall.until_ms;
+        let relayed = cell.relayed.iter().filter(|it| during.contains(&unix_ms(it.0))).count();
+        assert!(relayed <= 1, "{relayed} turns were relayed during the room's stall");
+    }
 }

@@ -154,26 +154,26 @@ fn a_cell_whose_logs_were_all_erased_denies_no_match_after_init() {
 fn one_order_gives_up_every_group_with_no_trace_but_none_that_is_lost_after_it() {
     let mut cell = Cell::new(3);
     cell.configure = Some(|config| config.founding = Some(FoundingId([1; _])));
-    let mut late_order = None;
+    let mut late_command = None;
     for _ in 0..2 {
         let (id, hosts) = cell.play();
-        let wiped = &hosts[..if late_order.is_some() { 2 } else { 3 }];
+        let wiped = &hosts[..if late_command.is_some() { 2 } else { 3 }];
         wiped.iter().for_each(|&host| wipe(&mut cell, host));
         cell.run_ms(8000);
         _ = cell.call(hosts[0], Call::Init);
         hosts.into_iter().for_each(|host| accept_all_that_health_names(&mut cell, host));
         let unknown = MatchId::new(id.cell(), GroupId([1; _]), 1);
-        if let Some(order) = late_order {
-            assert!(matches!(cell.call(hosts[2], order), Err(Refusal::NoEffect(_))));
+        if let Some(command) = late_command {
+            assert!(matches!(cell.call(hosts[2], command), Err(Refusal::NoEffect(_))));
         }
         assert_all_say(&mut cell, unknown, Refusal::NoTrace(unknown.group()));
 
-        let order = Call::AsOf(cell.overview(hosts[2]).untraced, Box::new(Call::AcceptUntraced));
-        assert_eq!(cell.call(hosts[2], order.clone()), Ok(Reply::Done));
+        let command = Call::AsOf(cell.overview(hosts[2]).untraced, Box::new(Call::AcceptUntraced));
+        assert_eq!(cell.call(hosts[2], command.clone()), Ok(Reply::Done));
         hosts.into_iter().for_each(|host| cell.start(host));
         cell.run_ms(10_000);
         assert_all_say(&mut cell, unknown, Refusal::NoSuchMatch);
-        late_order = Some(order);
+        late_command = Some(command);
     }
 }
 

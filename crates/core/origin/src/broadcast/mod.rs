@@ -3,10 +3,11 @@
 mod sources;
 
 use crate::allowance::Allowance;
+use crate::context::Context;
 use crate::files::body;
 use crate::tail::{Gathered, Tail};
 use crate::view::View;
-use crate::{Context, Effect, Refusal, Request, RequestId};
+use crate::{Effect, Refusal, Request, RequestId};
 use bytes::Bytes;
 use ironfield_protocol::broadcast::{Chunk, File, Head, Offer, Stage, step};
 use ironfield_protocol::client::SnapshotHeader;
@@ -23,7 +24,7 @@ const WAITERS_MAX: usize = 256;
 const IDLE_AFTER: Duration = Duration::from_secs(30);
 
 /// Half of the origin's, so that a flood for one match leaves some for the others.
-const BYTES_PER_S: u32 = crate::BYTES_PER_S / 2;
+const BYTES_PER_S: u32 = crate::context::BYTES_PER_S / 2;
 
 /// What a connection to the edge is for. A broadcast has at most one for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,9 +1,10 @@
 //! Where a broadcast's files come from: the edge while the match is on its replicas, and then its replay.
 
 use super::{Broadcast, End, Purpose};
+use crate::context::Context;
 use crate::tail::{Gathered, Tail};
 use crate::view::View;
-use crate::{Context, Effect, Refusal, Replay, ViewId};
+use crate::{Effect, Refusal, Replay, ViewId};
 use ironfield_protocol::broadcast::{CONTENTS_BYTES_MAX, Chunk, File, Offer, Stage};
 use ironfield_protocol::client::{CloseReason, ServerMessage, Start, TURNS_LOST, turns_kept};
 use ironfield_protocol::frame::{self, Malformed};

@@ -3,7 +3,8 @@
 use super::Sequencer;
 use super::record_builder::RecordBuilder;
 use crate::announcements::{Announcement, HEADER_BYTES, Waiting};
-use crate::officials::{OrderError, Vacancy};
+use crate::officials::Vacancy;
+use crate::order_error::OrderError;
 use crate::record::Note;
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::registration::check_player_id;

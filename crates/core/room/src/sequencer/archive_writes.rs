@@ -1,14 +1,10 @@
-//! Gets a snapshot from a seat into the archive, and notes in the log that it is there.
+//! Gets a snapshot from a seat into the archive.
 
-use super::{RoomEffect, Sequencer};
+use super::effects::RoomEffect;
 use crate::Room;
-use crate::record::Note;
-use ironfield_protocol::api::Phase;
-use ironfield_protocol::client::{SnapshotClaim, SnapshotHeader};
-use ironfield_protocol::format::Needs;
+use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::upstream::StoredSnapshot;
 use ironfield_protocol::{Time, TurnNumber};
-use std::task::Poll;
 use std::time::Duration;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -25,14 +21,14 @@ pub(super) struct ArchiveWrites(Vec<Write>);
 
 /// The archiving of the newest snapshot of a turn below `before` that can be had.
 #[derive(Debug)]
-struct Write {
-    before: TurnNumber,
+pub(super) struct Write {
+    pub(super) before: TurnNumber,
     since: Time,
-    stage: Stage,
+    pub(super) stage: Stage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Stage {
+pub(super) enum Stage {
     Due(Time),
     Finding,
     Writing(SnapshotClaim),
@@ -40,6 +36,10 @@ enum Stage {
 }
 
 impl ArchiveWrites {
+    pub fn stage(&self, before: TurnNumber) -> Option<Stage> {
+        self.0.iter().find(|it| it.before == before).map(|it| it.stage)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -74,64 +74,12 @@ impl ArchiveWrites {
         unarchived.map(RoomEffect::WriteToArchive)
     }
 
-    fn written(&mut self, now: Time, claim: SnapshotClaim, is_safe: bool) {
+    pub(super) fn written(&mut self, now: Time, claim: SnapshotClaim, is_safe: bool) {
         for write in self.0.iter_mut().filter(|it| it.stage == Stage::Writing(claim)) {
             write.stage = match is_safe || now - write.since >= RETRIED_FOR {
                 true => Stage::Settled(is_safe.then_some(claim), now),
                 false => Stage::Due(now + RETRY_AFTER),
             };
-        }
-    }
-}
-
-impl Sequencer {
-    /// Has the newest snapshot of a turn below `before` put in the archive, of those that a seat can deliver. Ask
-    /// until that is saved. The answer is the snapshot's turn, if there is one. The cell must use format 2.
-    pub fn archive_snapshot(
-        &mut self,
-        now: Time,
-        room: &Room,
-        before: TurnNumber,
-    ) -> Poll<Option<TurnNumber>> {
-        let (votes, saves) = (&room.state.snapshot_votes, &room.state.saves);
-        let is_voting = votes.iter().any(|vote| vote.turn < before && !vote.is_closed());
-        if is_voting && room.phase() == Phase::Playing {
-            return Poll::Pending;
-        }
-        let newest = room.winners(before).next().map(|it| it.claim);
-        let Some(wanted) = newest.filter(|&claim| !saves.is_archived(claim)) else {
-            return Poll::Ready(newest.map(|claim| claim.turn));
-        };
-        let (writes, before) = (&mut self.uploads.archive_writes, wanted.turn + 1);
-        match writes.0.iter().find(|it| it.before == before).map(|it| it.stage) {
-            Some(Stage::Settled(claim, _)) if claim.is_none_or(|it| saves.is_archived(it)) => {
-                return Poll::Ready(claim.map(|claim| claim.turn));
-            }
-            _ => writes.begin(now, before),
-        }
-        self.uploads_idle = false;
-        Poll::Pending
-    }
-
-    /// Has the newest snapshot archived, since every player may quit during an official's pause.
-    pub(super) fn archive_for_pause(&mut self, now: Time) {
-        if Needs::<2>::met_by_scope().is_some() {
-            self.uploads.archive_writes.begin(now, self.record.state.turns);
-            self.uploads_idle = false;
-        }
-    }
-
-    /// Takes the answer to a [`RoomEffect::WriteToArchive`].
-    pub fn snapshot_written(
-        &mut self,
-        now: Time,
-        needs: Needs<2>,
-        header: SnapshotHeader,
-        is_safe: bool,
-    ) {
-        self.uploads.archive_writes.written(now, header.claim, is_safe);
-        if is_safe && self.record.state.phase != Phase::Ended {
-            self.record.note(Note::SnapshotArchived(needs, Box::new(header.claim), header.link));
         }
     }
 }

@@ -6,7 +6,7 @@
 //! turn is saved at once, and marks that turn as *uncompared*. It is compared later with the
 //! reports on disk, on another thread: see `report_scan`.
 
-use super::RoomEffect;
+use super::effects::RoomEffect;
 use super::flag_budget::FlagBudget;
 use super::owed_flags::{OwedFlags, flag_len};
 use super::record_builder::RecordBuilder;
@@ -149,7 +149,7 @@ impl DivergenceDetector {
 
     /// Whether a copy that has come through the seat's standby may be taken. The connection that
     /// holds the seat has sent it too.
-    pub fn admits_copy(&mut self, seat: Seat) -> bool {
+    pub fn accepts_copy(&mut self, seat: Seat) -> bool {
         let reporter = &mut self.reporters[seat.index()];
         reporter.has_lost_a_copy |= reporter.queued.len() >= WINDOW_REPORTS;
         !reporter.has_lost_a_copy

@@ -1,60 +1,46 @@
-//! Opens postmortems, and gets each side's parts and state from its seats into the archive.
+//! Gets the parts and the state of each side of a postmortem from its seats into the archive.
 //!
 //! The turn that holds the flag also asks for a snapshot. So every seat vouches for its state, whichever side
 //! it is on, and a side's state is uploaded and checked like any snapshot. No turn waits for any of this.
 
+use super::effects::RoomEffect;
 use super::uploads::Uploads;
-use super::{RoomEffect, Sequencer};
 use crate::Room;
-use crate::postmortems::{EvidenceId, EvidenceKind, Postmortems};
-use crate::record::Note;
-use crate::saves::Winner;
-use crate::vote_hashes::{count, everyone};
-use ironfield_protocol::api::{Phase, SideParts};
-use ironfield_protocol::format::Needs;
-use ironfield_protocol::parts::{self, Part};
-use ironfield_protocol::upstream::StoredSnapshot;
-use ironfield_protocol::{Seat, SeatSet, StateHash, Time, TurnNumber};
+use crate::postmortems::{EvidenceId, EvidenceKind};
+use crate::sequencer::effects::Evidence;
+use crate::snapshot_vote::Winner;
+use crate::vote_hashes::everyone;
+use ironfield_protocol::api::SideParts;
+use ironfield_protocol::parts::Part;
+use ironfield_protocol::{SeatSet, Time};
 use std::time::Duration;
 
 /// For how long a leader asks the seats, and for how long it then waits for an upload or for the archive.
 const ASKED_FOR: Duration = Duration::from_secs(60);
-const GIVEN_UP_AFTER: Duration = Duration::from_secs(600);
 
 /// The time between two rounds of asking, or two tries at the archive.
-const ROUND: Duration = Duration::from_secs(2);
-
-/// How long a side's other seats have to give their parts, once one has.
-const ANSWERS_WITHIN: Duration = Duration::from_secs(10);
+pub(super) const ROUND: Duration = Duration::from_secs(2);
 
 /// How often the seats that have all failed to upload a state are asked again.
 const UPLOAD_RETRIES_MAX: u8 = 2;
 
-/// What a side has given.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Evidence {
-    Parts(SideParts),
-    /// A state whose bytes the host holds, and the seats that vouch for it.
-    State(StoredSnapshot, SeatSet),
-}
-
 /// The search for one piece of evidence. It ends with the leader's term.
 #[derive(Debug)]
 pub(super) struct Collection {
-    id: EvidenceId,
-    since: Time,
+    pub(super) id: EvidenceId,
+    pub(super) since: Time,
     /// When to go on. It is `NEVER` while the archive has the evidence.
-    due: Time,
+    pub(super) due: Time,
     /// The seats that have been asked for their parts in the round that began at `round_began`.
     asked: SeatSet,
     round_began: Time,
-    answers: Vec<(Vec<Part>, SeatSet)>,
-    answers_close_at: Time,
+    pub(super) answers: Vec<(Vec<Part>, SeatSet)>,
+    pub(super) answers_close_at: Time,
     upload_retries: u8,
 }
 
 impl Collection {
-    fn new(now: Time, id: EvidenceId) -> Collection {
+    pub(super) fn new(now: Time, id: EvidenceId) -> Collection {
         Collection {
             id,
             since: now,
@@ -76,7 +62,12 @@ impl Collection {
     }
 
     /// Only what is saved counts here, so that the archive gets nothing about a flag that is then lost.
-    fn poll(&mut self, now: Time, room: &Room, uploads: &mut Uploads) -> Option<RoomEffect> {
+    pub(super) fn poll(
+        &mut self,
+        now: Time,
+        room: &Room,
+        uploads: &mut Uploads,
+    ) -> Option<RoomEffect> {
         let postmortem = room.state.postmortems.as_ref()?.get(self.id.turn)?;
         let seats = postmortem.sides.iter().find(|side| side.hash == self.id.side)?.seats;
         let may_ask = now - self.since < ASKED_FOR && !room.is_ended();
@@ -132,79 +123,5 @@ impl Collection {
             return None;
         }
         uploads.ask_one_seat(now, room, state)
-    }
-}
-
-impl Sequencer {
-    /// Notes what follows from the flags of the turn being written, and returns whether it must ask for a snapshot.
-    pub(super) fn review_flags(&mut self, now: Time) -> bool {
-        if self.record.flags().next().is_none() {
-            return false;
-        }
-        let Some(needs) = Needs::met_by_scope() else { return false };
-        let (state, none) = (&self.record.state, Postmortems::default());
-        let state_turn = (self.snapshot_every > 0 && state.ending.is_none()).then_some(state.turns);
-        // An outvoted seat reloads from the next snapshot. A liar can at most double their number.
-        let may_hasten = state.snapshot_votes.has_room_for_an_early_one(self.snapshot_every);
-        let mut wants_snapshot = false;
-        for flag in Vec::from_iter(self.record.flags().cloned()) {
-            let postmortems = self.record.state.postmortems.as_deref().unwrap_or(&none);
-            let (news, outvoted) = (postmortems.after(&flag, state_turn), postmortems.outvoted);
-            wants_snapshot |= may_hasten && !flag.minority.is_empty();
-            if let Some((postmortem, suspects)) = news {
-                wants_snapshot |= postmortem.state_turn == state_turn;
-                for id in postmortems.missing(&postmortem) {
-                    if self.collections.iter().all(|it| it.id != id) {
-                        self.collections.push(Collection::new(now, id));
-                    }
-                }
-                self.uploads_idle = false;
-                self.record.note(Note::Postmortem(needs, Box::new(postmortem), suspects));
-            }
-            if !outvoted.covers(flag.minority) {
-                self.record.note(Note::Outvoted(needs, flag.minority));
-            }
-        }
-        wants_snapshot && state_turn.is_some()
-    }
-
-    /// Takes a seat's answer to [`RoomEffect::AskParts`]. Only its first counts.
-    pub fn report_parts(
-        &mut self,
-        now: Time,
-        seat: Seat,
-        turn: TurnNumber,
-        hash: StateHash,
-        parts: &[u8],
-    ) {
-        let id = EvidenceId { turn, side: hash, kind: EvidenceKind::Parts };
-        let postmortem = self.record.state.postmortems.as_ref().and_then(|it| it.get(turn));
-        let mut sides = postmortem.iter().flat_map(|it| &it.sides);
-        if sides.any(|side| side.hash == hash && side.seats.contains(seat))
-            && let Some(collection) = self.collections.iter_mut().find(|it| it.id == id)
-            && let Some(parts) = parts::decode(parts)
-        {
-            count(&mut collection.answers, seat, parts);
-            collection.answers_close_at = collection.answers_close_at.min(now + ANSWERS_WITHIN);
-        }
-    }
-
-    pub(super) fn collect_evidence(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {
-        self.collections.retain(|it| now - it.since < GIVEN_UP_AFTER);
-        let mut due = self.collections.iter_mut().filter(|it| it.due <= now);
-        due.find_map(|it| it.poll(now, room, &mut self.uploads))
-    }
-
-    /// Takes the answer to a [`RoomEffect::ArchiveEvidence`].
-    pub fn evidence_archived(&mut self, now: Time, needs: Needs<2>, id: EvidenceId, is_safe: bool) {
-        let Some(at) = self.collections.iter().position(|it| it.id == id) else { return };
-        if !is_safe {
-            let collection = &mut self.collections[at];
-            return collection.due = now + ROUND.max((now - collection.since) / 4);
-        }
-        self.collections.remove(at);
-        if self.record.state.phase != Phase::Ended {
-            self.record.note(Note::EvidenceArchived(needs, id));
-        }
     }
 }

@@ -4,7 +4,8 @@
 //! inputs. A new connection sends all of them again. An outcome is saved at once, and with it the fact
 //! that its seat owes inputs.
 
-use crate::state::{Attendance, MatchState};
+use crate::record::Attendance;
+use crate::state::MatchState;
 use ironfield_protocol::{InputSeq, PerSeat, Seat, SeatSet};
 
 #[derive(Debug, Default)]

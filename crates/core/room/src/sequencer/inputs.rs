@@ -1,8 +1,7 @@
 //! Queues each seat's inputs until they go into a turn: in order, once each, and no faster than the
 //! seat's byte rate. If a turn cannot hold them all, the seats share it equally.
 
-use crate::size::encoded_len;
-use crate::state::MatchState;
+use crate::state::{MatchState, encoded_len};
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::limits::{
     INPUT_BYTES_MAX, SEATS_MAX, TURN_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS,

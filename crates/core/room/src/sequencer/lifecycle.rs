@@ -9,8 +9,8 @@ use super::goodbyes::Goodbyes;
 use super::record_builder::RecordBuilder;
 use crate::endings::{EndRule, EndWait, Standing};
 use crate::officials::ImposedPause;
-use crate::record::{LeagueNote, Note};
-use crate::state::{Attendance, MatchState};
+use crate::record::{Attendance, LeagueNote, Note};
+use crate::state::MatchState;
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::turn::{EndReason, Event};
 use ironfield_protocol::{InputSeq, MatchSpec, PerSeat, Seat, SeatSet, Time, TurnNumber};
@@ -116,7 +116,7 @@ impl Lifecycle {
         }
     }
 
-    /// Starts to load what [`Lifecycle::admits_input`] reads.
+    /// Starts to load what [`Lifecycle::accepts_input`] reads.
     #[inline]
     pub fn prefetch_act(&self) {
         let Attendance { ready, leaving, .. } = &self.attendance;
@@ -271,7 +271,7 @@ impl Lifecycle {
     }
 
     /// Whether an input from `seat` may go into a turn. An input also shows that its seat is ready.
-    pub fn admits_input(&mut self, seat: Seat, state: &MatchState) -> bool {
+    pub fn accepts_input(&mut self, seat: Seat, state: &MatchState) -> bool {
         // A game must receive that a seat is in before it sees that seat's inputs.
         if state.phase != Phase::Waiting && !(state.playing & self.attendance.ready).contains(seat)
         {

@@ -4,7 +4,8 @@
 //! and a new leader finds it. The events that follow from it come in the next turn.
 
 use super::Sequencer;
-use crate::officials::{ImposedPause, Order, OrderError};
+use crate::officials::{ImposedPause, Order};
+use crate::order_error::OrderError;
 use crate::record::{LeagueNote, Note};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::registration::{check_player_id, check_time};

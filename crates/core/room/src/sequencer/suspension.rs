@@ -7,12 +7,13 @@
 use super::Sequencer;
 use super::lifecycle::RECONNECT_GRACE;
 use crate::record::Note;
+use crate::sequencer::Suspension;
 use crate::state::MatchState;
 use crate::{OrderError, Room};
+use ironfield_protocol::Time;
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{Time, TurnNumber};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -23,16 +24,6 @@ const VOUCH_WAIT: Duration = Duration::from_secs(10);
 /// withdrawn. No upload of those is begun after the pause has lasted this long.
 const OLDER_SNAPSHOTS_WITHIN: Duration = Duration::from_secs(5);
 const SNAPSHOTS_MAX: u8 = 3;
-
-/// How far this leader has got with a suspension. The next one begins again.
-#[derive(Debug)]
-pub(super) struct Suspension {
-    last_turn: TurnNumber,
-    since: Time,
-    /// The next snapshot to archive is of a turn below this one. It is 0 once there is no more to do.
-    before: TurnNumber,
-    archived: u8,
-}
 
 impl Suspension {
     pub fn of(state: &MatchState, now: Time) -> Option<Box<Suspension>> {

@@ -6,17 +6,17 @@
 //! takes, and a slow seat cannot hold it up. A seat has one upload at a time, of no more than the
 //! length that was voted on. None of this is saved: a new leader simply asks again.
 
-use super::RoomEffect;
 use super::archive_reads::ArchiveReads;
 use super::archive_writes::ArchiveWrites;
+use super::effects::RoomEffect;
 use super::lifecycle::RECONNECT_GRACE;
 use super::snapshot_requests::{Asker, BRIEF_WAIT, Progress, REASSURE_EVERY, Request};
-use crate::saves::Winner;
-use crate::snapshot_vote::SnapshotVotes;
-use crate::{Room, UploadPolicy, snapshot};
+use crate::snapshot_vote::{SnapshotVotes, Winner};
+use crate::{Room, snapshot};
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::upstream::StoredSnapshot;
 use ironfield_protocol::{PackedDigest, Seat, SeatSet, Time, TurnNumber};
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -502,4 +502,15 @@ impl Upload {
         self.stage = UploadStage::Checking;
         Some(RoomEffect::Check { seat: self.seat, header: self.header, packed })
     }
+}
+
+/// When to ask a player for the bytes of a snapshot that has won its vote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UploadPolicy {
+    /// When a client wants to join from that snapshot.
+    #[default]
+    OnDemand,
+    /// As soon as the snapshot has won.
+    Periodic,
 }

@@ -194,7 +194,7 @@ fn a_match_without_snapshots_gives_parts_alone_and_one_of_format_1_nothing() {
     let mut table = Table::playing(MatchSpec { snapshot_every_turns: 0, ..spec(2) });
     diverge(&mut table, &[1]);
     assert_eq!(table.asked_for_parts, [(0, 30), (1, 30)]);
-    assert_eq!(table.when(|it| *it == Event::SnapshotDue), []);
+    assert_eq!(table.when(|it| *it == Event::SnapshotDue), [0u32; 0]);
 
     let mut table = Table::waiting(spec(3));
     table.format = Format::FIRST;

@@ -1,7 +1,7 @@
 //! The part of a session that uses its standby: hedging while a turn is late, and moving there.
 
 use super::receive::ProtocolViolation;
-use super::{Position, Session};
+use super::state::{Position, Session};
 use crate::output::ConnId;
 use ironfield_protocol::Time;
 use ironfield_protocol::client::{ClientMessage, CloseReason, ServerMessage, Start};
@@ -18,7 +18,7 @@ impl Session {
             self.route.promote(now, standby, &self.ticket, Start::Turn(next), &mut self.out);
         }
         if self.route.is_free_to_move() {
-            self.standby.tick(now, &self.ticket, self.route.allowance, &mut self.out);
+            self.standby.tick(now, &self.ticket, self.route.allowance(), &mut self.out);
         }
         if now >= self.hedge_deadline()
             && let (Some(conn), Some(spec)) = (self.standby.ready(), &self.spec)
@@ -39,7 +39,7 @@ impl Session {
             return Time::NEVER;
         };
         let sent_at = self.outbox.oldest_unhedged_sent_at().unwrap_or(Time::NEVER);
-        let patience = self.route.patience.max(self.hedge.patience());
+        let patience = self.route.liveness.patience.max(self.hedge.patience());
         self.hedge.deadline(sent_at + self.route.round_trip() + spec.period()) + patience
     }
 

@@ -1,9 +1,10 @@
 //! Methods for Ironfield's own load tester and simulator, which audit a session or make it
 //! misbehave.
 
-use super::Session;
+use super::state::Session;
+use crate::saved_states::SavedState;
 use crate::saved_states::SavedStates;
-use crate::{SavedState, Trace};
+use crate::trace::Trace;
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::Time;
 use ironfield_protocol::client::SnapshotClaim;

@@ -1,11 +1,13 @@
 //! The part of a session that faces the game. It hands out requests, and takes inputs and hashes.
 
-use super::{Position, Session, SessionState};
+use super::state::{Position, Session, SessionState};
+use crate::notice::{Failure, Notice, SendError};
 use crate::outbox::Report;
 use crate::playback::{Playback, World};
+use crate::request::Request;
+use crate::saved_states::SavedState;
 use crate::saved_states::claim;
 use crate::trace::Trace;
-use crate::{Failure, Notice, Request, SavedState, SendError};
 use ironfield_protocol::client::{SnapshotClaim, Start};
 use ironfield_protocol::limits::OUTCOME_BYTES_MAX;
 use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};

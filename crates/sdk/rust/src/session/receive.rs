@@ -1,12 +1,13 @@
 //! Handles an edge's messages. A turn reaches the game only if it continues the hash chain.
 
-use super::{Position, Session, SessionState};
+use super::state::{Position, Session, SessionState};
 use crate::download::Download;
+use crate::notice::{Failure, Notice};
 use crate::output::ConnId;
+use crate::request::SavedTurn;
 use crate::route::PROBE_TOKEN;
 use crate::trace::Trace;
 use crate::upload::{CHUNK_TOKEN, Uploads};
-use crate::{Failure, Notice, SavedTurn};
 use ironfield_protocol::client::{
     Aside, ClientMessage, CloseReason, NEEDS_VERSION_2, SUPERSEDED, ServerMessage, SnapshotHeader,
     Start, TURNS_LOST, VERSION, VERSION_2_TICKET_PREFIX, Welcome, turns_kept, version_for,
@@ -33,6 +34,11 @@ impl From<Malformed> for ProtocolViolation {
     fn from(_: Malformed) -> ProtocolViolation {
         ProtocolViolation
     }
+}
+
+/// The protocol fixes a `Bye`'s detail only as far as its colon.
+fn has_label_of(detail: &str, example: &str) -> bool {
+    detail.split_inclusive(':').next() == example.split_inclusive(':').next()
 }
 
 impl Session {
@@ -116,7 +122,7 @@ impl Session {
             }
             ServerMessage::Pings(pings) if welcomed => self.smoothness.pings = pings,
             ServerMessage::Advice { is_congested, down } if welcomed => {
-                (self.route.is_congested, self.route.down) = (is_congested, down);
+                self.route.advised(is_congested, down)
             }
             ServerMessage::Departure { turn } if welcomed => {
                 self.departure.get_or_insert(turn);
@@ -150,12 +156,13 @@ impl Session {
             ServerMessage::Bye { detail, .. } if welcomed && detail.starts_with(TURNS_LOST) => {
                 self.fail(Failure::TurnsLost);
             }
-            ServerMessage::Bye { why, detail } if detail.starts_with(SUPERSEDED) => {
+            ServerMessage::Bye { why, detail } if has_label_of(detail, SUPERSEDED) => {
                 self.fail(Failure::Closed(why));
             }
             // The network has parted the `Hello` from the word that this client speaks version 2.
-            ServerMessage::Bye { detail: NEEDS_VERSION_2, .. }
-                if version_for(&self.ticket) == VERSION =>
+            ServerMessage::Bye { detail, .. }
+                if has_label_of(detail, NEEDS_VERSION_2)
+                    && version_for(&self.ticket) == VERSION =>
             {
                 self.ticket.insert_str(0, VERSION_2_TICKET_PREFIX);
                 self.drop_conn(now, conn);
@@ -199,8 +206,8 @@ impl Session {
         if self.welcomes == 0 {
             self.outbox.number_from(first_seq);
         }
-        if seat.is_some() && self.route.login.is_none() {
-            self.route.login = Some(first_seq);
+        if seat.is_some() && self.route.hello.login.is_none() {
+            self.route.hello.login = Some(first_seq);
             self.out.send_aside(now, conn, Aside::Login(first_seq));
         }
         self.welcomes = self.welcomes.saturating_add(1);
@@ -211,14 +218,17 @@ impl Session {
         self.ask_for_pings(now, conn);
         self.ask_for_departure(now, conn);
         if let Position::Undecided { start, download } = &mut self.position {
-            let patience = self.route.download_patience * if download.is_some() { 2 } else { 1 };
-            self.route.download_patience = patience.clamp(DOWNLOAD_PATIENCE, DOWNLOAD_PATIENCE_MAX);
+            let patience =
+                self.route.liveness.download_patience * if download.is_some() { 2 } else { 1 };
+            self.route.liveness.download_patience =
+                patience.clamp(DOWNLOAD_PATIENCE, DOWNLOAD_PATIENCE_MAX);
             (*download, self.playback.goal) = (None, head);
             // A match that has no turns yet waits for `Ready`, so the game must begin without one.
             if head == 0 || *start == Start::Turn(0) {
                 self.begin_from_seed();
             }
         }
+        self.complete_if_left();
         Ok(())
     }
 
@@ -235,7 +245,7 @@ impl Session {
         if let Some(spec) = &self.spec {
             self.position = Position::Flowing { next: 0, link: Link::genesis(spec) };
             self.playback.begin(spec);
-            self.route.download_patience = Duration::ZERO;
+            self.route.liveness.download_patience = Duration::ZERO;
         }
     }
 
@@ -276,7 +286,7 @@ impl Session {
         if digest == claim.digest {
             self.position = Position::Flowing { next: claim.turn + 1, link };
             self.playback.restore(claim, state);
-            self.route.download_patience = Duration::ZERO;
+            self.route.liveness.download_patience = Duration::ZERO;
             if let Some(conn) = conn {
                 self.out.send(now, conn, ClientMessage::Loaded { turn: claim.turn });
                 self.ask_for_departure(now, conn);

@@ -3,28 +3,15 @@
 //! One that a majority has outvoted plays on until the next snapshot has had time to win its vote, and then
 //! loads that. An older one would only lead through the same bug again.
 
-use super::{Session, SessionState};
-use crate::Notice;
+use super::state::{Session, SessionState};
+use crate::notice::Notice;
 use crate::playback::Desync;
+use ironfield_protocol::Time;
 use ironfield_protocol::client::Start;
 use ironfield_protocol::limits::voting_turns;
-use ironfield_protocol::{Time, TurnNumber};
 
 /// After this many reloads in a row that found no new snapshot, the client keeps its own world.
 const VAIN_RELOADS_MAX: u8 = 3;
-
-#[derive(Default)]
-pub(super) struct Resync {
-    /// The turn at which the world was outvoted, while a reload is to come.
-    outvoted_at: Option<TurnNumber>,
-    /// The turn of the snapshot that the reload waits for, once that has been due.
-    awaited: Option<TurnNumber>,
-    /// The same for the last reload.
-    last_awaited: Option<TurnNumber>,
-    vain_reloads: u8,
-    /// How many turns the world had played that was last given up. The seat has had its say about those.
-    pub spoken_below: TurnNumber,
-}
 
 impl Session {
     /// Acts on what the last turn has shown.
@@ -89,12 +76,5 @@ impl Session {
     /// Whether `keep_in_sync` has something to do.
     pub(super) fn has_news_of_sync(&self) -> bool {
         self.playback.desync.is_some() || self.playback.upheld.is_some() || self.is_time_to_reload()
-    }
-}
-
-impl Resync {
-    /// Notes that the world which was outvoted has gone.
-    pub fn forget_world(&mut self) {
-        (self.outvoted_at, self.awaited) = (None, None);
     }
 }

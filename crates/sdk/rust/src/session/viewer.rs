@@ -1,18 +1,19 @@
 //! The part of a session that watches a broadcast. It takes the place of the connection to an edge, and
 //! hands turns and snapshots to the same checks.
 
-use super::{Position, Session, SessionState};
-use crate::caches::{Caches, Fetch};
-use crate::pacing::{Pacing, reserve};
+use super::state::{Position, Session, SessionState};
+use crate::caches::Fetch;
+use crate::notice::{Failure, Notice};
+use crate::output::ConnId;
+use crate::pacing::reserve;
 use crate::trace::Trace;
-use crate::{ConnId, Failure, Notice};
+use crate::viewer::Viewer;
 use ironfield_protocol::broadcast::{
     CHUNK_TURNS_MAX, CONTENTS_BYTES_MAX, Chunk, File, Head, Offer, PATH, Stage,
 };
 use ironfield_protocol::client::{CloseReason, Start};
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::{MatchSpec, NodeId, Time, TurnNumber, frame};
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 const HEAD_EVERY: Duration = Duration::from_secs(1);
@@ -24,53 +25,6 @@ const PART_FAILURES_MAX: u32 = 8;
 
 /// What a viewer is said to be connected to. No node has this id.
 const NO_NODE: NodeId = NodeId(0);
-
-pub(super) struct Viewer {
-    pub caches: Caches,
-    head_due: Time,
-    /// This is `None` until the first head.
-    stage: Option<Stage>,
-    withdrawn: BTreeSet<TurnNumber>,
-    /// Whether a head has listed the withdrawals up to the match's end.
-    knows_all_withdrawals: bool,
-    /// The snapshot that is being downloaded, and how many of its parts have come.
-    download: Option<(Offer, usize)>,
-    /// Whether a part has failed since that was last offered.
-    is_offer_stale: bool,
-    part_failures: u32,
-    /// The most turns to ask for at once.
-    count_max: u32,
-    is_interrupted: bool,
-    pacing: Pacing,
-}
-
-impl Viewer {
-    pub fn new(caches: Vec<String>, seed: u64) -> Viewer {
-        Viewer {
-            caches: Caches::new(caches, seed),
-            head_due: Time::ZERO,
-            stage: None,
-            withdrawn: BTreeSet::new(),
-            knows_all_withdrawals: false,
-            download: None,
-            is_offer_stale: false,
-            part_failures: 0,
-            count_max: CHUNK_TURNS_MAX,
-            is_interrupted: false,
-            pacing: Pacing::default(),
-        }
-    }
-
-    /// When to play a turn that is `behind` the head's last by so many.
-    pub fn release(&mut self, now: Time, spec: &MatchSpec, behind: u32) -> Time {
-        self.pacing.release(now, spec, behind, self.stage.unwrap_or(Stage::Live))
-    }
-
-    /// Whether the match went to the archive unseen, so that any snapshot may have been withdrawn.
-    fn has_missed_the_end(&self) -> bool {
-        self.stage != Some(Stage::Live) && !self.knows_all_withdrawals
-    }
-}
 
 impl Session {
     /// Takes the HTTP request that the owner must make. Only a session whose pass is for a broadcast has any.

@@ -1,5 +1,6 @@
 //! Turns an edge's address into a stream. It also holds what all of a thread's sessions share.
 
+use super::connect::tcp_connect;
 use super::fallback::{Fallback, TlsRoute};
 use super::resolver::Resolver;
 use super::stream::{Stream, Tcp};
@@ -9,12 +10,15 @@ use super::udp_record::{Plan, UdpRecord};
 use super::websocket::WebSocket;
 use ironfield_protocol::{EdgeAddress, Time};
 use ironfield_transport_tls::trust::Trust;
-use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fmt, io};
 use tungstenite::http::Uri;
+
+/// How often to look whether a name has been resolved.
+pub(super) const RESOLVER_POLL: Duration = Duration::from_millis(5);
 
 const READ_BYTES: usize = 64 << 10;
 
@@ -209,36 +213,6 @@ impl Dialer {
             self.resolver.unanswered(&target.host, address);
         }
     }
-}
-
-#[cfg(all(feature = "test-hooks", target_os = "linux"))]
-pub(super) fn tcp_connect(
-    address: SocketAddr,
-    loopback_source: Option<Ipv4Addr>,
-) -> io::Result<TcpStream> {
-    use socket2::{Domain, Socket, Type};
-    use std::os::fd::AsRawFd;
-    let is_local = address.is_ipv4() && address.ip().is_loopback();
-    let Some(source) = loopback_source.filter(|_| is_local) else {
-        return TcpStream::connect(address);
-    };
-    let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None)?;
-    // Leaves the port to `connect`, which may use one again for another destination. If this fails,
-    // `bind` picks it, only more slowly.
-    let (on, name): (libc::c_int, _) = (1, libc::IP_BIND_ADDRESS_NO_PORT);
-    let (value, len) = (std::ptr::from_ref(&on).cast(), size_of_val(&on) as libc::socklen_t);
-    // SAFETY: the socket is open, and the pointer is to a live integer of that length.
-    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_IP, name, value, len) };
-    socket.bind(&SocketAddr::from((source, 0)).into())?;
-    match socket.connect(&address.into()) {
-        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
-        _ => Ok(TcpStream::from_std(socket.into())),
-    }
-}
-
-#[cfg(not(all(feature = "test-hooks", target_os = "linux")))]
-pub(super) fn tcp_connect(address: SocketAddr, _: Option<Ipv4Addr>) -> io::Result<TcpStream> {
-    TcpStream::connect(address)
 }
 
 fn bare(host: &str) -> String {

@@ -1,6 +1,6 @@
 //! One dial to an edge that offers both UDP and TLS. It keeps whichever finishes its handshake first.
 
-use super::dialer::tcp_connect;
+use super::connect::tcp_connect;
 use super::stream::{Stream, Tcp};
 use super::tls::Tls;
 use super::udp::{Endpoint, Udp};

@@ -1,9 +1,10 @@
 //! Makes a viewer's HTTP requests, one after another on a connection that it keeps open.
 
-use super::RESOLVER_POLL;
-use super::dialer::{DialContext, Dialer, Target};
+use super::dialer::{DialContext, Dialer, RESOLVER_POLL, Target};
 use super::stream::Stream;
-use crate::{ConnId, Fetch, Session};
+use crate::caches::Fetch;
+use crate::output::ConnId;
+use crate::session::Session;
 use ironfield_protocol::Time;
 use mio::Token;
 use std::io::{self, ErrorKind};

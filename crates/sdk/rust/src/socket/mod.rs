@@ -1,5 +1,6 @@
 //! Connects a session to real sockets under a `mio` poll. No call here blocks.
 
+mod connect;
 mod dialer;
 mod fallback;
 mod http;
@@ -12,21 +13,18 @@ mod websocket;
 
 pub use dialer::{Dialer, Transport};
 
-use crate::{ConnId, Effect, Session};
-use dialer::{DialContext, Target};
+use crate::output::{ConnId, Effect};
+use crate::session::Session;
+use dialer::{DialContext, RESOLVER_POLL, Target};
 use ironfield_protocol::{EdgeAddress, Time, TurnNumber};
 use mio::Token;
 use mio::event::Event;
 use std::io::{self, ErrorKind};
-use std::time::Duration;
 use stream::Stream;
 
 /// The most unsent bytes that a socket may hold, which is three times a full window of inputs and
 /// chunks. An edge that is this far behind has stopped reading.
 const UNSENT_BYTES_MAX: usize = 1 << 20;
-
-/// How often to look whether a name has been resolved.
-const RESOLVER_POLL: Duration = Duration::from_millis(5);
 
 struct Socket {
     conn: ConnId,

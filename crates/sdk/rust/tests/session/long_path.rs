@@ -2,7 +2,6 @@
 
 use crate::rig::{Rig, SEAT};
 use ironfield_client::Notice;
-use ironfield_protocol::client::{ClientMessage, CloseReason, ServerMessage};
 
 /// Takes an attempt that has just been dialled through the handshakes of TLS and WebSocket. Any edge
 /// that is dialled meanwhile is as far.
@@ -34,38 +33,6 @@ fn a_far_player_joins_at_its_first_attempt_sits_out_a_lost_packet_and_fails_over
         connect(&mut rig, next, round_trip_ms);
         assert_eq!(rig.newest(), next);
     }
-}
-
-#[test]
-fn a_far_player_gets_a_standby() {
-    let mut rig = Rig::with(Some(SEAT), true);
-    connect(&mut rig, 0, 1400);
-    let standby = rig.conns.len();
-    while rig.conns.len() == standby {
-        rig.live(0, 1);
-    }
-    rig.live(0, 4 * 14);
-    rig.say(standby, ServerMessage::Alive);
-    assert!(rig.session.stats().has_standby);
-}
-
-#[test]
-fn a_slow_handshake_on_a_short_path_does_not_slow_the_next_failover() {
-    let mut rig = Rig::new(Some(SEAT));
-    connect(&mut rig, 0, 1000);
-    let token = |it| if let ClientMessage::Ping { token } = it { Some(token) } else { None };
-    let token = rig.conns[0].messages().into_iter().find_map(token).expect("it measures again");
-    rig.say(0, ServerMessage::Pong { token });
-    rig.live(0, 5);
-    let (died_ms, first) = (rig.now_ms(), rig.conns.len());
-    rig.wait(500);
-    // Nor does an edge that is slow to answer, and then turns the client away.
-    rig.wait(600);
-    rig.session.connected(rig.now, rig.conns[first].id);
-    rig.bye(first, CloseReason::Overloaded);
-    rig.wait(500);
-    let dialed = Vec::from_iter(rig.conns[first..].iter().map(|it| it.dialed_ms - died_ms));
-    assert_eq!(dialed, [450, 1100, 1500]);
 }
 
 #[test]

@@ -1,11 +1,9 @@
 //! A session against scripted edges, in simulated time.
 
 mod failover;
-mod inputs;
 mod long_path;
 mod resync;
 mod rig;
-mod seats;
 mod smoothness;
 mod snapshots;
 mod standby;

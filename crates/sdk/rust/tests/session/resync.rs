@@ -144,3 +144,16 @@ fn parts_are_sent_only_when_the_room_asks() {
     let sent = parts::decode(parts).unwrap();
     assert_eq!((&*sent[0].name, sent[0].hash, sent.len()), ("Einheiten ⚔", 10.into(), 2));
 }
+
+/// A known issue. The first flag is just what it would be if this game had a bug, and two seats were away.
+#[test]
+#[should_panic(expected = "two quick liars of five are believed")]
+fn an_honest_player_is_not_called_out_of_sync_because_two_liars_reported_first() {
+    let mut rig = Rig::playing(11);
+    let (own, lie) = (rig.world_after(10).hash(), 1.into());
+    rig.turn(0, &[], &[flag(10, &[lie, own, lie]), Event::SnapshotDue]);
+    rig.live(0, 5);
+    rig.turn(0, &[], &[flag(10, &[lie, own, lie, own, own])]);
+    let is_believed = rig.notices.contains(&Notice::OutOfSync { turn: 10 });
+    assert!(!is_believed, "two quick liars of five are believed");
+}

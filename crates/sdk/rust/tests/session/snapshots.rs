@@ -1,6 +1,6 @@
-use crate::rig::{AFTER_HELLO, Rig, SEAT, WITH_JOIN};
-use ironfield_client::{Failure, Notice, SendError, Trace, claim};
-use ironfield_protocol::client::{Action, ClientMessage, ServerMessage, SnapshotHeader, Start};
+use crate::rig::{Rig, SEAT};
+use ironfield_client::{Notice, Trace, claim};
+use ironfield_protocol::client::{Action, ClientMessage, ServerMessage, SnapshotHeader};
 use ironfield_protocol::turn::{Divergence, Event};
 use ironfield_protocol::{Seat, SeatSet, StateHash};
 
@@ -42,122 +42,6 @@ fn a_joiner_plays_on_from_a_snapshot() {
     assert!(rig.notices.contains(&Notice::CaughtUp));
     assert_eq!(rig.conns[0].messages()[1..], [ClientMessage::Loaded { turn: 80 }]);
     assert!(matches!(rig.traces[2], Trace::Snapshot { hash, .. } if hash == Some(world.hash())));
-}
-
-#[test]
-fn a_player_whose_snapshot_has_skipped_its_left_is_told() {
-    let mut rig = Rig::new(Some(SEAT));
-    (0..100).for_each(|_| _ = rig.close(&[], &[]));
-    let world = rig.world_after(80);
-    serve(&mut rig, 80, world.hash(), &world.encode(), &world.encode());
-    assert!(rig.conns[0].messages().contains(&ClientMessage::WantDeparture));
-    rig.say(0, ServerMessage::Departure { turn: 100 });
-    assert_eq!(rig.session.send(rig.now, b"a"), Err(SendError::Over));
-    rig.session.leave(rig.now);
-    rig.settle();
-    assert_eq!(rig.notices.last(), Some(&Notice::Ended));
-}
-
-#[test]
-fn each_kind_of_bad_snapshot_leads_to_an_older_one_and_then_to_the_log() {
-    let mut rig = spectator();
-    let worlds = |rig: &Rig, turn| {
-        let (true_world, mut forged) = (rig.world_after(turn), rig.world_after(turn));
-        forged.corrupt();
-        (true_world, forged)
-    };
-    let (world, forged) = worlds(&rig, 80);
-    serve(&mut rig, 80, world.hash(), &world.encode(), &forged.encode());
-    assert_eq!((rig.conns[1].start(), &rig.world), (Start::Snapshot { before: 80 }, &None));
-
-    let (world, forged) = worlds(&rig, 60);
-    serve(&mut rig, 60, world.hash(), &forged.encode(), &forged.encode());
-    assert_eq!((rig.conns[2].start(), rig.played.len()), (Start::Snapshot { before: 60 }, 0));
-
-    // This one is sound in itself. Only a later hash gives it away.
-    let (_, forged) = worlds(&rig, 40);
-    serve(&mut rig, 40, forged.hash(), &forged.encode(), &forged.encode());
-    rig.turn(2, &[], &[flag(&rig, 90)]);
-    assert_eq!(rig.conns[3].start(), Start::Turn(0));
-
-    rig.welcome(3);
-    rig.deliver(3, 0);
-    assert_eq!(rig.world, Some(rig.world_after(100)));
-}
-
-#[test]
-fn a_snapshot_is_given_up_if_its_own_turn_is_disputed_however_late_and_even_in_a_tie() {
-    let mut rig = spectator();
-    let (true_hash, mut forged) = (rig.world_after(80).hash(), rig.world_after(80));
-    forged.corrupt();
-    serve(&mut rig, 80, forged.hash(), &forged.encode(), &forged.encode());
-    rig.live(0, 200);
-    let hashes =
-        (0..).map(Seat).zip([forged.hash(), forged.hash(), true_hash, true_hash]).collect();
-    rig.turn(0, &[], &[Event::Diverged(Divergence { turn: 80, minority: SeatSet::EMPTY, hashes })]);
-    assert!(rig.notices.contains(&Notice::SnapshotRejected { turn: 80 }));
-}
-
-#[test]
-fn a_snapshot_is_named_on_each_connection_and_given_up_when_it_is_withdrawn() {
-    let mut rig = spectator();
-    let world = rig.world_after(80);
-    serve(&mut rig, 80, world.hash(), &world.encode(), &world.encode());
-    rig.hang_up(0);
-    rig.welcome(1);
-    assert_eq!(rig.conns[1].messages()[1..], [ClientMessage::Loaded { turn: 80 }]);
-    rig.say(1, ServerMessage::Withdrawn { turn: 80 });
-    assert!(rig.notices.contains(&Notice::SnapshotRejected { turn: 80 }));
-    assert_eq!(rig.conns[2].start(), Start::Snapshot { before: 100 });
-}
-
-/// The edge may send the rest of the match with its `Welcome`, and then no later word is in time.
-#[test]
-fn a_snapshot_is_named_before_the_welcome() {
-    let mut rig = spectator();
-    let world = rig.world_after(80);
-    serve(&mut rig, 80, world.hash(), &world.encode(), &world.encode());
-    rig.hang_up(0);
-    assert_eq!(rig.conns[1].messages()[1..], [ClientMessage::Loaded { turn: 80 }]);
-}
-
-#[test]
-fn a_joiner_asks_at_once_to_be_told_if_its_snapshot_is_withdrawn() {
-    assert_eq!(Rig::new(None).conns[0].all_messages().last(), Some(&WITH_JOIN));
-}
-
-#[test]
-fn a_split_is_not_blamed_on_a_snapshot_that_later_turns_have_followed() {
-    let mut rig = spectator();
-    let world = rig.world_after(80);
-    serve(&mut rig, 80, world.hash(), &world.encode(), &world.encode());
-    rig.hang_up(0);
-    rig.log.truncate(98);
-    (0..3).for_each(|_| _ = rig.close(&[], &[]));
-    for _ in 0..4 {
-        rig.wait(100);
-        rig.welcome(rig.newest());
-        rig.deliver(rig.newest(), 100);
-    }
-    assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::BrokenChain { turn: 100 })));
-}
-
-#[test]
-fn a_download_outlasts_a_short_stall_and_each_one_that_is_begun_again_a_longer_one() {
-    let mut rig = spectator();
-    let (claim, link) = (claim(80, StateHash::default(), &[0; 1000]), rig.link_before(81));
-    for (conn, stall_ms) in [1200, 2200, 4200].into_iter().enumerate() {
-        rig.welcome(conn);
-        rig.say(conn, ServerMessage::Snapshot(SnapshotHeader { claim, link, packed_len: 100 }));
-        rig.wait(stall_ms);
-        assert_eq!(rig.newest(), conn, "it left after {stall_ms} ms");
-        rig.wait(350);
-        assert_eq!(rig.newest(), conn + 1, "it stayed at a dead edge");
-    }
-    rig.welcome(3);
-    rig.deliver(3, 0);
-    rig.wait(600);
-    assert_eq!(rig.newest(), 4, "once turns flow, it is as quick as ever");
 }
 
 #[test]
@@ -245,15 +129,6 @@ fn every_player_outside_a_majority_is_told_even_if_there_is_none_or_the_flag_is_
             assert_eq!(notices, told[..1 + usize::from(votes == [2, 1, 2])], "{votes:?}");
         }
         assert_eq!(notices_of_a_split(&[1, 1, 2], turns_later), []);
-    }
-}
-
-#[test]
-fn every_hello_is_followed_by_a_request_for_advice() {
-    let mut rig = Rig::playing(3);
-    rig.wait(600);
-    for conn in &rig.conns[..2] {
-        assert_eq!(conn.all_messages()[1..=AFTER_HELLO.len()], AFTER_HELLO);
     }
 }
 

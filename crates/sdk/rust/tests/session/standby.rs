@@ -1,9 +1,6 @@
 use crate::rig::*;
-use ironfield_client::Notice;
-use ironfield_protocol::client::{Action, ClientMessage, CloseReason, ServerMessage, Start};
-use ironfield_protocol::limits::WINDOW_INPUTS;
-use ironfield_protocol::turn::Event;
-use ironfield_protocol::{NodeId, Pass, Seat};
+use ironfield_protocol::NodeId;
+use ironfield_protocol::client::{ClientMessage, CloseReason, ServerMessage};
 use std::time::Duration;
 
 const PRIMARY: usize = 0;
@@ -63,20 +60,6 @@ fn stall(rig: &mut Rig, calm: u32) {
 }
 
 #[test]
-fn a_false_alarm_costs_one_message_and_keeps_the_seat() {
-    let mut rig = with_standby();
-    rig.live(PRIMARY, 10);
-    let late = rig.close(&[], &[]);
-    rig.wait(250);
-    rig.deliver(PRIMARY, late);
-    rig.deliver(STANDBY, late);
-    rig.live(PRIMARY, 10);
-    assert_eq!(fetches(&rig, late), [(0, 3)]);
-    assert_eq!(rig.played, Vec::from_iter(0..rig.log.len() as u32));
-    assert_eq!((rig.session.edge(), &rig.notices[..]), (Some(NodeId(1)), &[][..]));
-}
-
-#[test]
 fn a_congested_edge_is_given_longer_before_the_standby_is_asked_or_takes_the_seat() {
     let mut rig = with_standby();
     rig.live(PRIMARY, 10);
@@ -90,68 +73,6 @@ fn a_congested_edge_is_given_longer_before_the_standby_is_asked_or_takes_the_sea
 }
 
 #[test]
-fn an_edge_that_has_just_been_slow_is_given_longer_before_the_standby_takes_the_seat() {
-    for (calm, is_patient) in [(10, true), (110, false)] {
-        let mut rig = with_standby();
-        rig.wait(130);
-        stall(&mut rig, calm);
-        let is_hello = |message: &ClientMessage| matches!(message, ClientMessage::Hello { .. });
-        let has_moved = |rig: &Rig| rig.conns[STANDBY].messages().iter().any(is_hello);
-        rig.wait(950);
-        assert_eq!(has_moved(&rig), !is_patient);
-        rig.wait(400);
-        assert!(has_moved(&rig));
-    }
-}
-
-#[test]
-fn a_standby_that_is_crowded_out_is_not_replaced_for_four_times_the_usual_wait() {
-    let waits = (0..20).map(|seed| {
-        let mut rig = opening_a_standby(Rig::seeded(Some(SEAT), true, seed));
-        rig.bye(STANDBY, CloseReason::Overloaded);
-        let before = rig.log.len();
-        next_dial(&mut rig, PRIMARY);
-        rig.log.len() - before
-    });
-    let periods = Vec::from_iter(waits);
-    assert!(periods.iter().all(|it| (40..=401).contains(it)), "{periods:?}");
-}
-
-#[test]
-fn the_standby_carries_turns_and_inputs_and_then_takes_the_seat_with_no_interruption() {
-    let mut rig = with_standby();
-    let (first, seq) = (rig.log.len(), rig.send(b"move"));
-    rig.wait(150);
-    rig.live(STANDBY, 2);
-    assert_eq!(fetches(&rig, first), [(0, 3), (1, 11)]);
-    assert_eq!(rig.conns[STANDBY].input_seqs(), [seq]);
-
-    rig.turn(STANDBY, &[(seq, b"move")], &[]);
-    rig.live(STANDBY, 2);
-    let is_hello =
-        |it: &ClientMessage| matches!(it, ClientMessage::Hello { start: Start::Turn(_), .. });
-    assert!(rig.conns[STANDBY].messages().iter().any(is_hello));
-    rig.welcome(STANDBY);
-    assert_eq!(
-        rig.notices,
-        [Notice::InputSaved { seq }, Notice::Connected { node: NodeId(2), again: true }]
-    );
-    assert_eq!(rig.played, Vec::from_iter(0..rig.log.len() as u32));
-    assert_eq!((rig.conns.len(), rig.conns[PRIMARY].open), (2, false));
-}
-
-#[test]
-fn a_standby_that_is_slow_to_welcome_is_kept_while_other_edges_are_tried() {
-    let mut rig = with_standby();
-    rig.wait(1200);
-    assert_eq!((rig.conns.len(), &rig.notices[..]), (2, &[][..]));
-    rig.wait(300);
-    assert_eq!((rig.conns[2].node, &rig.notices[..]), (3, &[Notice::Interrupted][..]));
-    rig.wait(1700);
-    assert!(rig.conns[STANDBY].open);
-}
-
-#[test]
 fn a_player_that_is_not_heard_tries_its_standby_and_soon_a_new_connection() {
     let mut rig = with_standby();
     rig.session.set_unheard_from(rig.now + Duration::from_millis(150));
@@ -159,15 +80,6 @@ fn a_player_that_is_not_heard_tries_its_standby_and_soon_a_new_connection() {
     assert!(matches!(rig.conns[STANDBY].messages().last(), Some(ClientMessage::Hello { .. })));
     rig.live(PRIMARY, 2);
     assert_eq!((rig.conns.len(), rig.conns[PRIMARY].open), (3, true));
-}
-
-#[test]
-fn pushed_turns_need_no_fetch_and_inputs_follow_them() {
-    let mut rig = with_standby();
-    let seq = rig.send(b"move");
-    rig.live(STANDBY, 4);
-    assert_eq!((fetches(&rig, 0), rig.conns[STANDBY].input_seqs()), (vec![], vec![seq]));
-    assert_eq!(rig.played, Vec::from_iter(0..rig.log.len() as u32));
 }
 
 #[test]
@@ -182,26 +94,6 @@ fn clients_that_are_pushed_turns_do_not_all_move_in_the_same_period() {
     };
     let periods: std::collections::BTreeSet<_> = (0..40).map(periods_until_it_moves).collect();
     assert!(periods.len() >= 6 && !periods.contains(&None), "{periods:?}");
-}
-
-#[test]
-fn a_client_whose_push_stops_moves_as_soon_as_any() {
-    for seed in 0..20 {
-        let mut rig = opening_a_standby(Rig::seeded(Some(SEAT), true, seed));
-        rig.live(STANDBY, 1);
-        rig.wait(400);
-        let is_hello = |it: &ClientMessage| matches!(it, ClientMessage::Hello { .. });
-        assert!(rig.conns[STANDBY].messages().iter().any(is_hello));
-    }
-}
-
-#[test]
-fn a_push_that_begins_too_far_ahead_is_ignored() {
-    let mut rig = with_standby();
-    let first = rig.close(&[], &[]);
-    rig.live(STANDBY, 1);
-    rig.deliver(STANDBY, first);
-    assert_eq!(rig.played, Vec::from_iter(0..rig.log.len() as u32));
 }
 
 #[test]
@@ -226,104 +118,6 @@ fn an_edge_that_is_overloaded_is_given_longer_before_the_standby_is_asked() {
 }
 
 #[test]
-fn an_election_is_not_taken_for_a_lost_packet() {
-    let mut rig = with_standby();
-    rig.wait(130);
-    rig.live(PRIMARY, 30);
-    assert_eq!(fetches(&rig, 0), []);
-}
-
-#[test]
-fn the_standby_carries_every_turn_of_a_lossy_path_until_that_mends_or_its_edge_is_overloaded() {
-    for is_overloaded in [false, true] {
-        let mut rig = with_standby();
-        stall(&mut rig, 50);
-        let asked = fetches(&rig, 0);
-        assert!(asked.windows(2).all(|it| it[1].0 < it[0].1), "{asked:?}");
-        assert!(asked.last().is_some_and(|&(_, until)| until > rig.log.len()));
-        if is_overloaded {
-            (0..4).for_each(|_| stall(&mut rig, 1));
-        } else {
-            for _ in 0..600 {
-                rig.live(PRIMARY, 1);
-                rig.say(STANDBY, ServerMessage::Alive);
-            }
-        }
-        let before = fetches(&rig, 0);
-        rig.live(PRIMARY, 20);
-        assert_eq!(fetches(&rig, 0), before);
-    }
-}
-
-#[test]
-fn an_unanswered_fetch_is_not_repeated() {
-    let mut rig = with_standby();
-    let first = rig.log.len();
-    for _ in 0..15 {
-        rig.wait(100);
-        rig.say(PRIMARY, ServerMessage::Alive);
-    }
-    assert_eq!(fetches(&rig, first), [(0, 3)]);
-}
-
-#[test]
-fn an_input_that_no_turn_brings_goes_to_the_standby_too() {
-    let mut rig = with_standby();
-    let prompt = rig.send(b"move");
-    rig.turn(PRIMARY, &[(prompt, b"move")], &[]);
-    let stuck = rig.send(b"stop");
-    rig.live(PRIMARY, 5);
-    assert_eq!(rig.conns[STANDBY].input_seqs(), [stuck]);
-}
-
-#[test]
-fn an_input_does_not_overtake_a_report_by_way_of_the_standby() {
-    let mut rig = with_standby();
-    rig.live(PRIMARY, 25);
-    let reported = rig.conns[PRIMARY].reported_turns();
-    let stuck = rig.send(b"stop");
-    rig.live(PRIMARY, 5);
-    let copies = rig.conns[STANDBY].actions();
-    assert!(
-        matches!(copies[..], [Action::Report { .. }, .., Action::Input { seq, .. }] if seq == stuck)
-    );
-    assert!(rig.conns[STANDBY].reported_turns().contains(reported.last().unwrap()));
-}
-
-#[test]
-fn a_turn_that_only_the_standby_has_brought_frees_no_room_at_the_first_edge() {
-    let mut rig = with_standby();
-    let seqs: Vec<_> = (0..=WINDOW_INPUTS).map(|_| rig.send(b"move")).collect();
-    rig.wait(40);
-    rig.turn(STANDBY, &[(seqs[0], b"move")], &[]);
-    assert_eq!(rig.conns[PRIMARY].input_seqs(), seqs[..WINDOW_INPUTS]);
-    rig.deliver(PRIMARY, rig.log.len() - 1);
-    assert_eq!(rig.conns[PRIMARY].input_seqs(), seqs);
-}
-
-#[test]
-fn no_turn_is_late_during_a_pause() {
-    let mut rig = with_standby();
-    rig.turn(PRIMARY, &[], &[Event::Paused]);
-    for _ in 0..10 {
-        rig.wait(200);
-        rig.say(PRIMARY, ServerMessage::Alive);
-    }
-    assert_eq!(fetches(&rig, 0), []);
-}
-
-#[test]
-fn a_standby_that_is_refused_or_stops_answering_is_replaced() {
-    let mut rig = with_standby();
-    assert_eq!(next_dial(&mut rig, PRIMARY), 3);
-    assert!(!rig.conns[STANDBY].open);
-    // This is what a server that knows nothing of standbys says.
-    rig.bye(2, CloseReason::Malformed);
-    assert_eq!(next_dial(&mut rig, PRIMARY), 2);
-    assert_eq!(rig.notices, []);
-}
-
-#[test]
 fn an_edge_that_has_died_or_is_overloaded_is_left_alone_for_a_long_time() {
     let mut rig = with_standby();
     rig.hang_up(PRIMARY);
@@ -336,45 +130,4 @@ fn an_edge_that_has_died_or_is_overloaded_is_left_alone_for_a_long_time() {
         let times: Vec<_> = dials.map(|it| it.dialed_ms).collect();
         assert!(times.len() > 2 && times.windows(2).all(|it| it[1] - it[0] >= 15_000), "{times:?}");
     }
-}
-
-#[test]
-fn a_cell_that_accepts_no_standby_is_asked_less_and_less_often() {
-    let mut rig = Rig::with(Some(SEAT), true);
-    let edges = (1..=12).map(edge).collect();
-    rig.session.renew(rig.now, Pass { edges, ..pass(Some(SEAT)) }).unwrap();
-    rig.welcome(PRIMARY);
-    rig.live(PRIMARY, 6000);
-    // A steady wait of 1 to 10 s, after 3 s without an answer, would make about 70 dials.
-    assert!((15..35).contains(&rig.conns.len()), "{} dials", rig.conns.len());
-}
-
-#[test]
-fn a_client_returns_to_its_first_edge_once_that_works_again() {
-    for seat in [Some(Seat(0)), None] {
-        let mut rig = Rig::with(seat, true);
-        rig.hang_up(0);
-        rig.welcome(1);
-        assert_eq!(next_dial(&mut rig, 1), 1);
-        assert!(matches!(rig.conns[2].messages()[0], ClientMessage::Return { .. }));
-        let began = rig.now_ms();
-        while !matches!(rig.conns[2].messages().last(), Some(ClientMessage::Hello { .. })) {
-            rig.say(2, ServerMessage::Alive);
-            rig.live(1, 1);
-            assert!(rig.now_ms() - began < 21_000);
-        }
-        rig.notices.clear();
-        rig.bye(1, CloseReason::Displaced);
-        rig.welcome(2);
-        assert_eq!(rig.notices, [Notice::Connected { node: NodeId(1), again: true }]);
-    }
-}
-
-#[test]
-fn a_start_ends_the_pause_in_which_a_recorded_log_stopped() {
-    let mut rig = with_standby();
-    rig.turn(0, &[], &[Event::Paused]);
-    rig.turn(0, &[], &[Event::Started { present: ironfield_protocol::SeatSet::all(3) }]);
-    rig.wait(300);
-    assert_eq!(fetches(&rig, rig.log.len()), [(0, 3)]);
 }

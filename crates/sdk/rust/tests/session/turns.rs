@@ -1,15 +1,7 @@
 use crate::rig::{Rig, SEAT};
-use ironfield_client::{Failure, Notice};
 use ironfield_protocol::client::{Action, ServerMessage};
 use ironfield_protocol::frame;
-use ironfield_protocol::turn::{EndReason, Event};
-
-#[test]
-fn a_match_with_no_turns_yet_is_begun_and_told_ready() {
-    let rig = Rig::playing(0);
-    assert!(rig.world.is_some());
-    assert_eq!(rig.conns[0].actions(), [Action::Ready]);
-}
+use ironfield_protocol::turn::Event;
 
 #[test]
 fn a_stream_may_be_cut_anywhere() {
@@ -22,65 +14,6 @@ fn a_stream_may_be_cut_anywhere() {
         wire.chunks(piece).for_each(|bytes| rig.feed(0, bytes));
         assert_eq!(rig.world, Some(rig.world_after(19)));
     }
-}
-
-#[test]
-fn a_gap_or_a_split_never_reaches_the_game() {
-    let mut rig = Rig::playing(3);
-    rig.close(&[], &[]);
-    rig.close(&[], &[]);
-    rig.deliver(0, 4);
-    assert!(!rig.conns[0].open);
-
-    rig.log.truncate(2);
-    rig.close(&[(1, b"another history")], &[]);
-    rig.close(&[], &[]);
-    for _ in 0..3 {
-        rig.wait(100);
-        rig.welcome(rig.newest());
-        rig.deliver(rig.newest(), 3);
-    }
-    assert_eq!(rig.played, [0, 1, 2]);
-    assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::BrokenChain { turn: 3 })));
-}
-
-#[test]
-fn a_match_that_has_ended_short_of_the_clients_turn_is_a_split() {
-    let mut rig = Rig::playing(3);
-    rig.bye(0, ironfield_protocol::client::CloseReason::Ended);
-    assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::BrokenChain { turn: 3 })));
-}
-
-#[test]
-fn a_game_is_told_of_a_cut_off_and_of_the_turns_that_were_kept() {
-    let mut rig = Rig::playing(3);
-    let why = ironfield_protocol::client::CloseReason::Ended;
-    rig.say(0, ServerMessage::Bye { why, detail: &ironfield_protocol::client::cut_off_detail(2) });
-    assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::CutOff { turns: 2 })));
-    assert!(rig.session.is_over() && !rig.notices.contains(&Notice::Ended));
-}
-
-#[test]
-fn a_game_is_told_of_a_cut_off_that_kept_no_turn_though_it_gets_no_welcome() {
-    let mut rig = Rig::playing(3);
-    rig.hang_up(0);
-    let why = ironfield_protocol::client::CloseReason::Ended;
-    rig.say(1, ServerMessage::Bye { why, detail: &ironfield_protocol::client::cut_off_detail(0) });
-    assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::CutOff { turns: 0 })));
-}
-
-#[test]
-fn a_report_rides_on_an_input_but_does_not_wait_long_or_at_the_end() {
-    let mut rig = Rig::playing(3);
-    assert_eq!(rig.conns[0].reported_turns(), []);
-    rig.send(b"a");
-    assert_eq!(rig.conns[0].reported_turns(), [0]);
-    rig.live(0, 14);
-    assert_eq!(rig.conns[0].reported_turns(), [0]);
-    rig.live(0, 1);
-    assert_eq!(rig.conns[0].reported_turns(), [0, 10]);
-    rig.turn(0, &[], &[Event::Ending { reason: EndReason::Requested }]);
-    assert_eq!(rig.conns[0].reported_turns(), [0, 10, 18]);
 }
 
 #[test]
@@ -131,12 +64,4 @@ fn no_bytes_from_an_edge_cause_a_panic_or_a_wrong_turn() {
         rig.feed(0, &wire);
         assert_eq!(rig.world, Some(rig.world_after(rig.played.len() - 1)));
     }
-}
-
-#[test]
-fn a_client_stops_when_it_is_told_that_its_next_turn_is_lost() {
-    use ironfield_protocol::client::{CloseReason, ServerMessage};
-    let mut rig = Rig::playing(3);
-    rig.say(0, ServerMessage::Bye { why: CloseReason::Unreachable, detail: "turns lost: turn 3" });
-    assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::TurnsLost)));
 }

@@ -1,8 +1,9 @@
 //! Takes ended matches, snapshots and divergences from this host's core to the archive.
 
 use super::failed;
+use crate::error::Result;
 use crate::leader::unexpected;
-use crate::{Host, Node, Result};
+use crate::node::{Host, Node};
 use anyhow::Context;
 use bytes::Bytes;
 use ironfield_core_host::{Call, InArchive, Listing, Reply, SnapshotTask};
@@ -44,7 +45,7 @@ impl Node {
             ArchiveJob::Store { status, replay, receipt } => {
                 let id = status.id;
                 let timeline = self.attach_timeline(id).await.unwrap_or_default();
-                match archive.add_match_with(self, *status, replay, timeline).await {
+                match archive.ingest.add_match_with(self, *status, replay, timeline).await {
                     Ok(()) => receipt.stored(),
                     Err(error) => {
                         metrics::counter!("ironfield_archive_failures_total").increment(1);
@@ -70,7 +71,7 @@ impl Node {
             },
             ArchiveJob::Ask(mut question) => {
                 let id = question.room;
-                match archive.complete_match(self, id, &question.lost_hosts).await {
+                match archive.ingest.complete_match(self, id, &question.lost_hosts).await {
                     Ok(true) => question.answer = InArchive::Yes,
                     Ok(false) => question.answer = InArchive::No,
                     Err(error) => {
@@ -89,11 +90,15 @@ impl Node {
     ) -> anyhow::Result<Bytes> {
         let (archive, SnapshotTask { room: id, header, .. }) = (&self.host()?.archive, task);
         if let Some(packed) = to_store {
-            archive.add_snapshot(SnapshotFile { id, header, packed: packed.clone() }).await?;
+            archive
+                .ingest
+                .add_snapshot(SnapshotFile { id, header, packed: packed.clone() })
+                .await?;
             return Ok(packed);
         }
         let name = Name::of_snapshot(id, header.claim.turn);
-        let file = archive.find(self, name).await.found().context("no sound copy was found")?;
+        let file =
+            archive.finder.find(self, name).await.found().context("no sound copy was found")?;
         Ok(SnapshotFile::read(name, file).await?.packed)
     }
 
@@ -121,7 +126,7 @@ impl Node {
             };
             let Some(last) = page.last() else { return Ok(()) };
             after = Some(last.id);
-            host.archive.announce_divergences(page).await.map_err(failed)?;
+            host.archive.ingest.announce_divergences(page).await.map_err(failed)?;
             tokio::time::sleep(PAGE_GAP).await;
         }
     }

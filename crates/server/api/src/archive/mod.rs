@@ -1,12 +1,11 @@
 //! Connects the archive (`ironfield-server-archive`) to this host's core and to the other hosts.
 
-mod acceptance;
+pub mod acceptance;
 mod ingest;
 pub mod peers;
 
-pub use acceptance::{AcceptGaps, ListGaps, Loss, ReadLoss};
-
-use crate::{Error, Node, Result};
+use crate::error::{Error, Result};
+use crate::node::Node;
 use ironfield_core_host::{Call, Reply};
 use ironfield_protocol::api::ProblemCode;
 use ironfield_protocol::{MatchId, NodeId, NodeInfo};
@@ -27,7 +26,7 @@ impl Node {
         part: Part,
         otherwise: Error,
     ) -> Result<Blob> {
-        match self.host()?.archive.find_match(self, id, part).await {
+        match self.host()?.archive.finder.find_match(self, id, part).await {
             Lookup::Found(blob) => Ok(blob),
             Lookup::Unreadable if otherwise.code() == ProblemCode::NotFound => {
                 Err(Error::unavailable(

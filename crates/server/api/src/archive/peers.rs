@@ -1,10 +1,11 @@
 //! The calls that one host's archive makes on another's.
 
 use super::failed;
+use crate::error::{Error, Result};
+use crate::node::Node;
 use crate::roll_call::KnownHosts;
 use crate::rpc::Rpc;
 use crate::transfer::Transfer;
-use crate::{Error, Node, Result};
 use futures_util::future::try_join_all;
 use ironfield_core_host::Call;
 use ironfield_protocol::format::Format;
@@ -167,7 +168,7 @@ impl Rpc for Probe {
     type Response = ProbeAnswer;
 
     async fn handle(self, node: &Node) -> Result<Self::Response> {
-        Ok(node.host()?.archive.answer_probe(self.0))
+        Ok(node.host()?.archive.custody.answer_probe(self.0))
     }
 }
 
@@ -179,7 +180,7 @@ impl Rpc for Locate {
     type Response = Whereabouts;
 
     async fn handle(self, node: &Node) -> Result<Whereabouts> {
-        Ok(node.host()?.archive.whereabouts(self.0).await)
+        Ok(node.host()?.archive.custody.whereabouts(self.0).await)
     }
 }
 
@@ -191,7 +192,7 @@ impl Rpc for NewsFor {
     type Response = News;
 
     async fn handle(self, node: &Node) -> Result<News> {
-        Ok(node.host()?.archive.news_for(self.0))
+        Ok(node.host()?.archive.custody.news_for(self.0))
     }
 }
 
@@ -204,7 +205,7 @@ impl Rpc for HearHead {
     type Response = ();
 
     async fn handle(self, node: &Node) -> Result<()> {
-        node.host().map(|host| host.archive.hear_head(self.0, self.1))
+        node.host().map(|host| host.archive.feed.hear_head(self.0, self.1))
     }
 }
 
@@ -217,7 +218,7 @@ impl Rpc for ReportHeads {
     type Response = HeadsReport;
 
     async fn handle(self, node: &Node) -> Result<HeadsReport> {
-        Ok(node.host()?.archive.report_heads(node, self.0))
+        Ok(node.host()?.archive.feed.report_heads(node, self.0))
     }
 }
 
@@ -242,7 +243,7 @@ impl Rpc for VersionsOf {
     type Response = Versions;
 
     async fn handle(self, node: &Node) -> Result<Versions> {
-        Ok(node.host()?.archive.versions())
+        Ok(node.host()?.archive.custody.versions())
     }
 }
 
@@ -303,7 +304,7 @@ impl Transfer for Put {
         let blob = blob.ok_or_else(|| Error::bad_request("there is nothing to store"))?;
         let (archive, Put { name, archived_unix_s, is_repair }) = (&node.host()?.archive, self);
         // Nobody might look for an object here. A repair only adds to the copies that others have.
-        if !is_repair && archive.store().is_folder() && !node.host()?.core.is_admitted() {
+        if !is_repair && archive.store().is_folder() && !node.host()?.core.is_enrolled() {
             return Err(Error::unavailable("too few of the cell's hosts have recorded this one"));
         }
         let stored = match is_repair {

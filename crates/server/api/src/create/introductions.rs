@@ -2,7 +2,7 @@
 //! them all, and a cell that dies later holds up no key of this one's.
 
 use super::Deliver;
-use crate::Node;
+use crate::node::Node;
 use futures_util::{StreamExt, stream};
 use ironfield_core_host::{Call, KeyRequest, OtherKeys, Recipient, Reply};
 use ironfield_protocol::CellId;

@@ -11,8 +11,8 @@ fn member(id: u32, machine: &str) -> Member {
     Member { info, status: Status { serving: true, edge_threads: 1 } }
 }
 
-fn of_match(serial: u64) -> EdgeOrder {
-    EdgeOrder::for_players_of(MatchId::new(CellId(0), GroupId([1; 6]), serial))
+fn of_match(serial: u64) -> EdgeRanking {
+    EdgeRanking::for_players_of(MatchId::new(CellId(0), GroupId([1; 6]), serial))
 }
 
 /// The different lists that 500 matches get, when host 1 leads them.

@@ -1,52 +1,13 @@
 //! What one node says of itself when it is asked.
 
+use crate::error::Result;
+use crate::node::Node;
 use crate::rpc::Rpc;
-use crate::{Node, Result, telemetry};
-use ironfield_core_host::{Call, Overview, Reply};
-use ironfield_protocol::NodeInfo;
-use ironfield_protocol::api::{NodeState, NodeStatus};
-use ironfield_protocol::format::OptionalSince;
-use ironfield_server_membership::Load;
-use ironfield_server_net::keys::KeysSummary;
+use crate::telemetry;
+use ironfield_core_control::{NodeReport, node_state};
+use ironfield_core_host::{Call, Reply};
+use ironfield_protocol::api::NodeStatus;
 use serde::{Deserialize, Serialize};
-
-/// One node's report. The default value of every field must mean "not shown to be sound".
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct NodeReport {
-    pub status: NodeStatus,
-    /// `None` for a gateway, and for a host whose core did not answer.
-    pub core: Option<Overview>,
-    /// Whether the host has verified every segment on its disk since it started.
-    pub segments_verified: bool,
-    /// Why `status.repairing_archive` is set, as the end of a sentence about the host.
-    pub archive_problem: Option<String>,
-    /// The claims on this cell's ids, or on its number, that the node is rejecting.
-    pub clashes: Vec<String>,
-    /// Whether the node has a public certificate that has expired. A node that does not answer
-    /// leaves this unset, and is a problem already.
-    pub has_expired_certificate: bool,
-    /// Whether the node is draining, or is asking whether it may.
-    pub is_leaving: bool,
-    /// What the node carries, and what it can.
-    pub load: Load,
-    /// This is empty for a node that does not answer.
-    pub keys: KeysSummary,
-    /// The time by the node's own clock, if it answered.
-    pub unix_s: Option<i64>,
-    /// Why etcd does not list the cell, if this is a host of a founded cell, or one that etcd fails.
-    #[serde(default, with = "OptionalSince::<2>")]
-    pub unlisted: Option<String>,
-    /// The node's own setting.
-    #[serde(default, with = "OptionalSince::<2>")]
-    pub region: Option<String>,
-}
-
-impl NodeReport {
-    /// Stands in for a node that did not answer.
-    pub fn unanswered(info: NodeInfo) -> NodeReport {
-        NodeReport { status: NodeStatus { info, ..NodeStatus::default() }, ..NodeReport::default() }
-    }
-}
 
 /// Asks a node for its report.
 #[derive(Clone, Serialize, Deserialize)]
@@ -67,25 +28,21 @@ impl Rpc for GetReport {
             },
             None => None,
         };
-        let is_sound = node.host.is_none() || overview.as_ref().is_some_and(|view| view.ready);
-        let state = match (node.is_draining(), is_sound && node.is_serving()) {
-            (true, _) => NodeState::Draining,
-            (false, true) => NodeState::Ready,
-            (false, false) => NodeState::Unready,
-        };
+        let (is_host, is_draining) = (node.host.is_some(), node.lifecycle.is_draining());
+        let state = node_state(is_host, overview.as_ref(), is_draining, node.is_serving());
         let core = node.host.as_ref().map(|host| host.core.stats()).unwrap_or_default();
         let (edge, usage) = (node.edge.stats(), telemetry::Usage::now());
         let archive_problem = node.host.as_ref().and_then(|host| {
             host.archive.problem(node).or_else(|| {
                 let lost = overview.as_ref()?.hosts.iter().filter(|it| it.lost).map(|it| it.id);
-                host.archive.problem_with_given_up(&Vec::from_iter(lost))
+                host.archive.custody.problem_with_given_up(&Vec::from_iter(lost))
             })
         });
         let status = NodeStatus {
             info: node.info.clone(),
             state,
             version: Some(node.version()),
-            uptime_s: node.started.elapsed().as_secs(),
+            uptime_s: node.lifecycle.uptime().as_secs(),
             repairing_archive: archive_problem.is_some(),
             clients: (edge.players + edge.spectators) as u64,
             edge_threads: node.edge.threads(),
@@ -111,7 +68,7 @@ impl Rpc for GetReport {
             status,
             core: overview,
             segments_verified,
-            is_leaving: node.is_leaving(),
+            is_leaving: node.lifecycle.is_leaving(),
             load: node.own_load(),
             archive_problem,
             unix_s: Some(now),

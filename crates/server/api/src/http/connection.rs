@@ -3,25 +3,21 @@
 //! A connection is *kept* if it is another node's, or has a slot in an API key's share. Any other
 //! lasts for only a few seconds or until a key's request is answered, and makes way for newer ones.
 
+use super::caller::{Caller, HEAL_CHECK, RATION};
 use super::download::STALL_TIMEOUT;
 use super::extract::FILE_TIMEOUT;
-use super::key_shares::Slot;
-use super::pace::Pace;
 use super::streams::Streams;
 use super::unkept::Unkept;
-use crate::Node;
+use crate::node::Node;
 use axum::Router;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
-use ironfield_server_net::keys::KeyName;
-use ironfield_server_net::{Faults, Keys, Traffic};
-use std::future::poll_fn;
+use ironfield_server_net::{Faults, Traffic};
 use std::io;
-use std::net::IpAddr;
 use std::pin::{Pin, pin};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -47,157 +43,13 @@ const UNSENT_BYTES_MAX: u32 = 128 << 10;
 /// The feed's cursor is what makes a request's head long.
 const HEAD_BYTES_MAX: u32 = 64 << 10;
 
-/// The most that is read from a caller that is not a node, before the others have their turn.
-/// Decoding that many bytes of headers costs about as much as a handshake.
-const RATION: usize = 4096;
-/// A kept connection has less, since it may go on for as long as it likes.
-const KEPT_RATION: usize = 1024;
-/// One that is sending a replay has more. A key has only a few of those.
-const UPLOAD_RATION: usize = 12 << 10;
-/// A ration of costly headers may take many slices, and is then followed by as many rounds without one.
-const ROUNDS_OFF_MAX: u64 = 64;
 /// A connection that is not kept also rests after each ration.
 const UNKEPT_REST: Duration = Duration::from_millis(1);
 
 /// A connection that sends this much and shows no key is closed. HTTP/2 would hold a megabyte for it.
 const READ_WITHOUT_KEY_MAX: usize = 128 << 10;
 
-/// How often a connection that a fault test has cut checks whether it has been healed.
-const HEAL_CHECK: Duration = Duration::from_millis(50);
-
-/// Where a connection comes from, and which kind of key it has presented so far.
-pub struct Caller {
-    pub ip: IpAddr,
-    /// Its slot in the share of the last key that had one for it.
-    slot: Mutex<Option<(KeyName, Slot)>>,
-    /// The last key that it has shown, whether or not that had a slot.
-    key: Mutex<Option<KeyName>>,
-    /// The pace of that key's connections.
-    pace: Mutex<Option<Arc<Pace>>>,
-    is_peer: AtomicBool,
-    /// Each request in progress that has shown an API key holds a clone of this.
-    requests: Arc<()>,
-    /// The same for each upload that has a slot.
-    uploads: Arc<()>,
-    /// How many bytes have been read since a request with a key was last in progress.
-    read_without_key: AtomicUsize,
-    /// Set when the connection has read its ration, until it has waited for its turn.
-    has_had_ration: AtomicBool,
-}
-
-impl Caller {
-    pub(super) fn new(ip: IpAddr) -> Caller {
-        Caller {
-            ip,
-            slot: Mutex::default(),
-            key: Mutex::default(),
-            pace: Mutex::default(),
-            is_peer: false.into(),
-            requests: Arc::default(),
-            uploads: Arc::default(),
-            read_without_key: 0.into(),
-            has_had_ration: false.into(),
-        }
-    }
-
-    /// The connection counts as being served until the returned value is dropped.
-    pub(super) fn begin_request(&self) -> Arc<()> {
-        self.read_without_key.store(0, Relaxed);
-        self.requests.clone()
-    }
-
-    /// The connection has the larger ration until the returned value is dropped.
-    pub(super) fn begin_upload(&self) -> Arc<()> {
-        self.uploads.clone()
-    }
-
-    fn kept_ration(&self) -> usize {
-        if Arc::strong_count(&self.uploads) > 1 { UPLOAD_RATION } else { KEPT_RATION }
-    }
-
-    /// Runs the connection. After each ration it waits for its key's turn, so that a round of the thread is
-    /// no longer for a key with many connections than for a key with a few.
-    async fn take_turns<T>(&self, connection: impl Future<Output = T>) -> T {
-        let mut connection = pin!(connection);
-        loop {
-            let turn = poll_fn(|cx| {
-                let polled = match self.reading_pace() {
-                    Some(pace) => pace.charge(|| connection.as_mut().poll(cx)),
-                    None => connection.as_mut().poll(cx),
-                };
-                match polled {
-                    Poll::Pending if self.has_had_ration.swap(false, Relaxed) => Poll::Ready(None),
-                    polled => polled.map(Some),
-                }
-            });
-            if let Some(outcome) = turn.await {
-                return outcome;
-            }
-            tokio::task::yield_now().await;
-            if let Some(pace) = self.reading_pace() {
-                pace.await_turn(ROUNDS_OFF_MAX).await;
-            }
-        }
-    }
-
-    pub(super) fn read_at(&self, pace: Arc<Pace>) {
-        *self.pace.lock().unwrap() = Some(pace);
-    }
-
-    fn reading_pace(&self) -> Option<Arc<Pace>> {
-        self.pace.lock().unwrap().clone()
-    }
-
-    pub(super) fn is_being_served(&self) -> bool {
-        Arc::strong_count(&self.requests) > 1
-    }
-
-    /// Moves the connection to the share of `key` if `take_slot` finds it a slot there, and returns
-    /// whether it is kept.
-    pub fn keep(&self, key: KeyName, take_slot: impl FnOnce() -> Option<Slot>) -> bool {
-        *self.key.lock().unwrap() = Some(key);
-        let mut held = self.slot.lock().unwrap();
-        if held.as_ref().is_none_or(|(holder, _)| *holder != key)
-            && let Some(slot) = take_slot()
-        {
-            *held = Some((key, slot));
-        }
-        held.is_some()
-    }
-
-    pub(super) fn is_kept(&self) -> bool {
-        self.is_peer() || self.slot.lock().unwrap().is_some()
-    }
-
-    fn release_if_retired(&self, keys: &Keys) {
-        self.slot.lock().unwrap().take_if(|(key, _)| !keys.api_key_names().contains(key));
-    }
-
-    fn has_shown_a_current_key(&self, keys: &Keys) -> bool {
-        self.key.lock().unwrap().is_some_and(|key| keys.api_key_names().contains(&key))
-    }
-
-    pub fn note_peer(&self) {
-        self.is_peer.store(true, Relaxed);
-    }
-
-    pub fn is_peer(&self) -> bool {
-        self.is_peer.load(Relaxed)
-    }
-
-    fn traffic(&self) -> Traffic {
-        if self.is_peer.load(Relaxed) { Traffic::Peer } else { Traffic::Client }
-    }
-
-    pub async fn until_connected(&self, faults: &Faults) {
-        while !faults.can_receive(self.traffic()) {
-            sleep(HEAL_CHECK).await;
-        }
-    }
-}
-
-pub async fn serve(node: Arc<Node>, listener: TcpListener, tls: bool) {
-    let router = super::router(node.clone());
+pub async fn serve(node: Arc<Node>, router: Router, listener: TcpListener) {
     let connections_max = ironfield_server_net::Descriptors::shares().api;
     let slots = Arc::new(Semaphore::new(connections_max));
     let mut unkept = Unkept::new(connections_max / 2);
@@ -208,7 +60,7 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener, tls: bool) {
             continue;
         };
         let caller = Arc::new(Caller::new(from.ip().to_canonical()));
-        let connection = connect(node.clone(), router.clone(), caller.clone(), tcp, tls);
+        let connection = connect(node.clone(), router.clone(), caller.clone(), tcp);
         let paced = caller.clone();
         let task = tokio::spawn(async move {
             let _slot = slot;
@@ -229,11 +81,10 @@ async fn connect(
     router: Router,
     caller: Arc<Caller>,
     tcp: TcpStream,
-    tls: bool,
 ) -> io::Result<()> {
     tcp.set_nodelay(true)?;
     let socket = FaultySocket::new(tcp, node.faults.clone(), caller.clone());
-    if !tls {
+    if !node.tls {
         return serve_http(socket, router, caller, &node).await;
     }
     let local = socket.tcp.local_addr()?.ip();

@@ -1,10 +1,9 @@
 //! The routes that show where a match's states diverged.
 
-use super::Shared;
-use super::extract::{Nothing, Query};
-use super::key_shares::Resource;
+use super::extract::{Nothing, Query, Shared};
+use crate::error::{Error, Result};
+use crate::limits::Resource;
 use crate::replays::ReplayFile;
-use crate::{Error, Result};
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::header;

@@ -1,6 +1,6 @@
 //! Sends a replay to a client a chunk at a time.
 
-use super::key_shares::Slot;
+use crate::limits::Slot;
 use crate::replays::ReplayFile;
 use axum::body::Body;
 use axum::http::header;

@@ -1,7 +1,8 @@
 //! Reads the parts of a request within limits of size and time, and turns every failure into the
 //! API's own kind of error.
 
-use crate::{Error, Result};
+use crate::error::{Error, Result};
+use crate::node::Node;
 use axum::body::Body;
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
@@ -15,7 +16,10 @@ use serde::de::DeserializeOwned;
 use std::fmt::Display;
 use std::path::Path;
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
+
+pub type Shared = axum::extract::State<Arc<Node>>;
 
 /// The limit on a JSON body. With every byte escaped, the longest setup is 25 KiB and the most players'
 /// ids are 95 KiB.

@@ -1,12 +1,9 @@
 //! Authenticates requests, before a byte of their bodies is read.
 
-use super::Shared;
-use super::connection::Caller;
-use super::key_shares::{KeyShares, Resource, Slot};
-use super::pace::Pace;
-use super::readiness::Readiness;
-use crate::envelope::SERVED_KEY;
-use crate::{Error, Result};
+use super::caller::Caller;
+use super::extract::Shared;
+use crate::error::{Error, Result};
+use crate::limits::Resource;
 use axum::Extension;
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
@@ -16,7 +13,6 @@ use axum::response::Response;
 use futures_util::stream::poll_fn;
 use futures_util::{StreamExt, TryStreamExt};
 use ironfield_protocol::api::ProblemCode;
-use ironfield_server_net::keys::KeyName;
 use std::sync::{Arc, Mutex};
 use std::task::Context;
 use std::time::{Duration, Instant};
@@ -24,27 +20,6 @@ use std::time::{Duration, Instant};
 /// An answer waits this long for an unread body of up to this length, so that the connection can be kept.
 const SHORT_BODY_BYTES: u64 = 256;
 const SHORT_BODY_WITHIN: Duration = Duration::from_secs(1);
-
-/// What keeps callers from using up the API.
-#[derive(Default)]
-pub struct Limits {
-    pub(super) shares: KeyShares,
-    pub(super) readiness: Readiness,
-    pub(super) broadcasts: Arc<Pace>,
-}
-
-impl Limits {
-    /// Runs a request of `key`, or a call that another node makes for one.
-    pub(crate) async fn serve<T>(&self, key: KeyName, work: impl Future<Output = T>) -> T {
-        SERVED_KEY.scope(key, self.shares.pace(key, work)).await
-    }
-
-    /// Waits for a slot in the share of the API key that this task is serving, if there is one.
-    pub(crate) async fn take(&self, resource: Resource) -> Result<Option<Slot>> {
-        let Ok(key) = SERVED_KEY.try_get() else { return Ok(None) };
-        self.shares.take(key, resource).await.map(Some)
-    }
-}
 
 /// Has `identify` look up the request's bearer token, and fails with a 401 if it finds nothing.
 fn authenticate<T>(request: &Request, identify: impl Fn(&str) -> Option<T>) -> Result<T> {

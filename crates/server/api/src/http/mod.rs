@@ -1,38 +1,34 @@
 //! The HTTP server: its routes, and the keys and limits that guard them.
 
-mod audit;
 mod broadcast;
+mod caller;
 mod connection;
 pub mod console;
 mod divergences;
 mod download;
 mod extract;
 mod guard;
-mod key_shares;
-mod pace;
 mod public;
 mod readiness;
+#[cfg(test)]
+mod schemas;
 mod scopes;
 mod streams;
 mod tls;
 mod unkept;
 
-pub use audit::{AUDIT_TARGET, Audit, AuditWriter};
-pub use connection::serve;
-pub use guard::Limits;
-pub(crate) use key_shares::Resource;
 pub use scopes::forbidden;
-pub use tls::NODE_PROTOCOL;
 
 use crate::archive::{self, peers};
-use crate::removal;
+use crate::error::Error;
+use crate::node::Node;
 use crate::rpc::{self, Rpc};
 use crate::saves::rpcs as saves;
 use crate::search::rpcs as search;
 use crate::transfer::{self, Transfer};
-use crate::{Error, Node, health};
 use crate::{
-    admin, admission, cluster, create, drain, leader, matches, members, officials, replays, results,
+    admin, admission, cluster, create, drain, health, leader, matches, members, officials, removal,
+    replays, results,
 };
 use axum::Router;
 use axum::body::Body;
@@ -41,6 +37,7 @@ use axum::http::{StatusCode, header};
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::{get, post};
 use bytes::Bytes;
+use extract::Shared;
 use ironfield_protocol::api::NodeState;
 use ironfield_server_membership::gossip::Gossip;
 use ironfield_server_net::keys::Scope;
@@ -50,7 +47,10 @@ use std::sync::Arc;
 /// The limit on the body of an RPC. It is far more than any needs, since files go by transfers.
 const RPC_BYTES_MAX: usize = 16 << 20;
 
-type Shared = State<Arc<Node>>;
+/// Serves every route. Never returns.
+pub async fn serve(node: Arc<Node>, listener: tokio::net::TcpListener) {
+    connection::serve(node.clone(), router(node), listener).await
+}
 
 fn router(node: Arc<Node>) -> Router {
     let metrics = ScopedRoutes::new(&node).add(Scope::ReadOnly, "/metrics", get(metrics));
@@ -92,7 +92,7 @@ fn route<R: Rpc>() -> Route {
         add_layout: |layouts| {
             if layouts.format() >= R::SINCE {
                 layouts.add::<R>(&format!("question {}", R::NAME));
-                layouts.add::<crate::Result<R::Response>>(&format!("answer to {}", R::NAME));
+                layouts.add::<crate::error::Result<R::Response>>(&format!("answer to {}", R::NAME));
             }
         },
     }
@@ -130,9 +130,9 @@ fn rpcs() -> Vec<Route> {
         route::<admission::Release>(),
         route::<admin::ReadVersion>(),
         route::<admission::Reserve>(),
-        route::<archive::AcceptGaps>(),
-        route::<archive::ListGaps>(),
-        route::<archive::ReadLoss>(),
+        route::<archive::acceptance::AcceptGaps>(),
+        route::<archive::acceptance::ListGaps>(),
+        route::<archive::acceptance::ReadLoss>(),
         route::<crate::clocks::ReadClock>(),
         route::<cluster::Scrape>(),
         route::<create::Deliver>(),
@@ -144,14 +144,14 @@ fn rpcs() -> Vec<Route> {
         route::<crate::timeline::ReadTimeline>(),
         route::<health::GetReport>(),
         route::<health::CheckHealth>(),
-        route::<health::Summarize>(),
+        route::<health::cells::Summarize>(),
         route::<leader::AtCore>(),
         route::<leader::AtLeader>(),
         route::<matches::End>(),
         route::<matches::Inspect>(),
         route::<matches::List>(),
         route::<Gossip>(),
-        route::<members::ListMembers>(),
+        route::<rpc::ListMembers>(),
         route::<members::RunOf>(),
         route::<crate::announcements::Announce>(),
         route::<officials::Officiate>(),

@@ -1,18 +1,21 @@
 //! The routes under `/v1`. `docs/openapi.json` describes them, and a test holds the two together.
 
-use super::Shared;
-use super::connection::Caller;
+use super::caller::Caller;
 use super::divergences;
-use super::extract::{self, Id, IdempotencyKey, Json, JsonText, Nothing, Query, SeatOfMatch};
-use super::key_shares::Resource;
+use super::extract::{
+    self, Id, IdempotencyKey, Json, JsonText, Nothing, Query, SeatOfMatch, Shared,
+};
 use super::scopes::ScopedRoutes;
 use crate::admin::{AdminCommand, ReadVersion};
-use crate::archive::ReadLoss;
+use crate::archive::acceptance::ReadLoss;
 use crate::cluster::Scrape;
 use crate::decommission::ReadProgress;
+use crate::error::{Error, Result};
 use crate::health::{CheckHealth, GetReport};
+use crate::limits::Resource;
 use crate::matches::Inspect;
 use crate::members::RunOf;
+use crate::node::Node;
 use crate::passes::BroadcastRequest;
 use crate::recorded::{Recorded, Resumed, blocking};
 use crate::results::FeedQuery;
@@ -20,7 +23,6 @@ use crate::rpc::Rpc;
 use crate::saves::ForkRequest;
 use crate::search::SearchQuery;
 use crate::seed::Seed;
-use crate::{Error, Node, Result};
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
@@ -420,8 +422,18 @@ async fn cluster(State(node): Shared, Query(cell): Query<InCell>) -> Result<Repl
     node.call_cell(cell.or_own(&node), &CheckHealth).await.map(Reply)
 }
 
-async fn this_key(Extension(key): Extension<KeyName>) -> impl IntoResponse {
-    Reply(serde_json::json!({ "name": key.to_string(), "scope": key.scope.to_string() }))
+/// The answer to `GET /v1/key`.
+#[derive(serde::Serialize, schemars::JsonSchema)]
+pub(super) struct Key {
+    /// How audit lines name the key. It is no secret.
+    name: String,
+    /// What the key may do.
+    #[schemars(extend("enum" = Scope::ALL.map(|scope| scope.to_string())))]
+    scope: String,
+}
+
+async fn this_key(Extension(key): Extension<KeyName>) -> Reply<Key> {
+    Reply(Key { name: key.to_string(), scope: key.scope.to_string() })
 }
 
 async fn this_node(State(node): Shared) -> Result<Reply<NodeStatus>> {

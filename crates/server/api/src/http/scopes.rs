@@ -1,9 +1,10 @@
 //! Lets a request through to its route if its key has the scope and a free slot, and audits it.
 
-use super::audit::Line;
-use super::connection::Caller;
-use super::key_shares::Resource;
-use crate::{Error, Node};
+use super::caller::Caller;
+use crate::audit::Line;
+use crate::error::Error;
+use crate::limits::Resource;
+use crate::node::Node;
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::middleware::{Next, from_fn_with_state};
@@ -27,7 +28,7 @@ impl ScopedRoutes {
 
     /// Serves `handler` at `path`, to keys whose scope is `needed` or wider.
     pub fn add(self, needed: Scope, path: &str, handler: MethodRouter<Arc<Node>>) -> ScopedRoutes {
-        let handler = handler.route_layer(from_fn_with_state((self.node.clone(), needed), admit));
+        let handler = handler.route_layer(from_fn_with_state((self.node.clone(), needed), allow));
         ScopedRoutes { router: self.router.route(path, handler), ..self }
     }
 
@@ -37,7 +38,7 @@ impl ScopedRoutes {
     }
 }
 
-async fn admit(
+async fn allow(
     State((node, needed)): State<(Arc<Node>, Scope)>,
     Extension(key): Extension<KeyName>,
     Extension(caller): Extension<Arc<Caller>>,

@@ -5,7 +5,7 @@
 //! any key. So a request is run at once as far as it goes, which is all the way for one that is
 //! refused, and a connection that is not kept may have only a few that wait.
 
-use super::connection::Caller;
+use super::caller::Caller;
 use futures_util::FutureExt;
 use hyper::rt::Executor;
 use std::sync::Arc;

@@ -1,42 +1,21 @@
 //! Drives this node's [`Origin`] on the API's thread, so that no request for a broadcast takes time from a turn.
 
 mod replay;
+pub mod state;
 
-use crate::Node;
-use ironfield_core_origin::{Answer, Effect, Origin, Refusal, Request, RequestId, TICK, ViewId};
+use crate::node::Node;
+use ironfield_core_origin::{Answer, Effect, Refusal, Request, RequestId, TICK, ViewId};
 use ironfield_protocol::Time;
-use ironfield_server_net::{Keys, clock};
-use std::collections::BTreeMap;
+use ironfield_server_net::clock;
+use state::State;
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 
 const READ_BYTES: usize = 64 << 10;
-
-pub struct Driver {
-    state: Mutex<State>,
-    has_work: Notify,
-}
-
-struct State {
-    core: Origin,
-    requests: u64,
-    callers: BTreeMap<RequestId, oneshot::Sender<Answer>>,
-    views: BTreeMap<ViewId, AbortHandle>,
-    replays: replay::Replays,
-}
-
-impl Driver {
-    pub fn new(keys: &Keys) -> Driver {
-        let (requests, callers, views, replays) = Default::default();
-        let core = Origin::new(keys.tickets(), fastrand::u64(..));
-        let state = Mutex::new(State { core, requests, callers, views, replays });
-        Driver { state, has_work: Notify::new() }
-    }
-}
 
 impl Node {
     pub(crate) async fn broadcast_file(self: &Arc<Node>, request: Request) -> Answer {

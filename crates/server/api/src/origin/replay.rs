@@ -1,8 +1,10 @@
 //! Reads the chunks of a match that has left its replicas. Its replay is fetched and unpacked once.
 
+use super::state::Unpacked;
+use crate::error::{Error, Result};
 use crate::matches::Inspect;
+use crate::node::Node;
 use crate::recorded::blocking;
-use crate::{Error, Node, Result};
 use ironfield_core_origin::{Refusal, Replay};
 use ironfield_protocol::api::{Phase, ProblemCode};
 use ironfield_protocol::broadcast::{CONTENTS_BYTES_MAX, Chunk, Stage};
@@ -10,38 +12,12 @@ use ironfield_protocol::replay::{Codec, stream};
 use ironfield_protocol::{MatchId, frame};
 use ironfield_server_archive::Blob;
 use ironfield_server_archive::streaming::{CHUNK_BYTES, chunks_of, spool};
-use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::Arc;
 use tokio::sync::{OnceCell, Semaphore};
 
 /// Unpacking takes a blocking thread, which the archive needs too.
 static UNPACKING: Semaphore = Semaphore::const_new(2);
-
-/// A replay file that is not packed.
-pub struct Unpacked {
-    file: Blob,
-    /// Where each turn's frame begins, and where the last ends.
-    offsets: Vec<u64>,
-}
-
-#[derive(Default)]
-pub struct Replays(BTreeMap<MatchId, Arc<OnceCell<Unpacked>>>);
-
-impl Replays {
-    /// The place of the replay that holds this chunk. A cut-off's may have been replaced by a longer one.
-    pub fn of(&mut self, id: MatchId, chunk: Chunk) -> Arc<OnceCell<Unpacked>> {
-        let place = self.0.entry(id).or_default();
-        if place.get().is_some_and(|it| it.offsets.len() <= chunk.end() as usize) {
-            *place = Arc::default();
-        }
-        place.clone()
-    }
-
-    pub fn forget(&mut self, id: MatchId) {
-        self.0.remove(&id);
-    }
-}
 
 pub async fn find(node: &Node, id: MatchId) -> Result<Replay, Refusal> {
     let status = node.call_cell(node.cell_to_read(id), &Inspect(id)).await.map_err(refusal)?;

@@ -1,5 +1,5 @@
 use super::*;
-use crate::Error;
+use crate::error::Error;
 use futures_util::FutureExt;
 use ironfield_protocol::{GroupId, NodeId, NodeInfo};
 use ironfield_server_membership::Status;

@@ -4,7 +4,8 @@
 //! the positions are saved in the archive. It then names that bookmark, and has only what has changed since.
 
 use crate::archive::failed;
-use crate::{Error, Node, Result};
+use crate::error::{Error, Result};
+use crate::node::Node;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use ironfield_protocol::frame;
@@ -41,7 +42,7 @@ impl Cursor {
 
     pub async fn open(self, node: &Node) -> Result<Place> {
         let saved = match self.bookmark {
-            Some(it) => node.host()?.archive.read_bookmark(node, it).await.map_err(failed)?,
+            Some(it) => node.host()?.archive.feed.read_bookmark(node, it).await.map_err(failed)?,
             None => Positions::new(),
         };
         let positions = saved.clone().into_iter().chain(self.changes).collect();
@@ -72,8 +73,13 @@ impl Place {
         if let Some(text) = self.short_text() {
             return Ok(text);
         }
-        let bookmark =
-            node.host()?.archive.save_bookmark(node, key, self.positions).await.map_err(failed)?;
+        let bookmark = node
+            .host()?
+            .archive
+            .feed
+            .save_bookmark(node, key, self.positions)
+            .await
+            .map_err(failed)?;
         Ok(Cursor { bookmark: Some(bookmark), changes: Positions::new() }.text())
     }
 

@@ -2,18 +2,19 @@
 
 use super::cursor::Cursor;
 use crate::archive::failed;
+use crate::error::{Error, Result};
 use crate::health::GetReport;
-use crate::http::Resource;
+use crate::limits::Resource;
+use crate::node::Node;
 use crate::roll_call::KnownHosts;
 use crate::rpc::Rpc;
-use crate::{Error, Node, Result};
 use bytes::Bytes;
 use ironfield_protocol::api::{FeedEvent, FeedPage};
 use ironfield_protocol::format::{Format, OptionalSince};
 use ironfield_protocol::{CellId, NodeId, NodeInfo};
 use ironfield_server_archive::{
-    Backlog, COPIES_NEEDED, Cell, Comparers, NextBatches, PAGE_EVENTS, Positions,
-    with_failure_domains,
+    Backlog, Cell, Comparers, Hidden, NextBatches, PAGE_EVENTS, Positions, Roster, Turnout,
+    backlog_of,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -56,7 +57,7 @@ impl Rpc for ReadResults {
 
     async fn handle(self, node: &Node) -> Result<Bytes> {
         let wait = if node.format() >= Format(2) { self.wait } else { Duration::ZERO };
-        let (until, mut news) = (Instant::now() + wait, node.host()?.archive.feed_news());
+        let (until, mut news) = (Instant::now() + wait, node.host()?.archive.feed.news());
         let mut slot = node.limits.take(Resource::Survey).await?;
         let mut deadline = Instant::now() + PAGE_TIME;
         let mut place = self.cursor.clone().open(node).await?;
@@ -89,12 +90,14 @@ impl ReadResults {
     ) -> Result<Option<(Vec<FeedEvent>, BTreeSet<u64>)>> {
         let archive = &node.host()?.archive;
         // An heir's feed includes those that it has inherited, since their cells are no longer listed.
-        let cells = if self.cell == node.info.cell { archive.cells(node) } else { vec![self.cell] };
+        let cells =
+            if self.cell == node.info.cell { archive.custody.cells(node) } else { vec![self.cell] };
         let (backlog, survey) = if archive.store().is_folder() {
             let survey = Survey::take(node, cells, cursor).await;
             (survey.backlog()?, survey)
         } else {
-            let backlog = archive.backlog_in_bucket(node, &cells, cursor).await.map_err(failed)?;
+            let backlog =
+                archive.feed.backlog_in_bucket(node, &cells, cursor).await.map_err(failed)?;
             (backlog, Survey::take(node, vec![], &Positions::new()).await)
         };
         let streams = BTreeSet::from_iter(backlog.keys().map(|&(stream, _)| stream));
@@ -102,7 +105,7 @@ impl ReadResults {
             cursor.retain(|stream, _| streams.contains(stream));
         }
         let before = cursor.clone();
-        let (mut events, held_up) = archive.read_page(node, backlog, cursor, deadline).await;
+        let (mut events, held_up) = archive.feed.read_page(node, backlog, cursor, deadline).await;
         events.retain(|it| self.wants_cut_offs || !matches!(it, FeedEvent::CutOff { .. }));
         // An empty page would tell the caller that it has caught up.
         if events.is_empty() {
@@ -121,6 +124,8 @@ pub struct Survey {
     asked: Vec<NodeId>,
     lists: Vec<Result<Listing>>,
     pub silent: Vec<NodeId>,
+    /// See [`Turnout::before`].
+    pub before: Roster,
 }
 
 impl Survey {
@@ -135,12 +140,17 @@ impl Survey {
         cells: Vec<CellId>,
         cursor: &Positions,
     ) -> Survey {
+        let before = Survey::roster(node);
         let lists = node.call_each(keepers, &ListBatches { cells, cursor: cursor.clone() }).await;
         let asked = Vec::from_iter(keepers.iter().map(|host| host.id));
         let named = Vec::from_iter(lists.iter().flatten().flat_map(|list| &list.hosts).copied());
         let mut silent = node.left_out(&asked, named).await;
         silent.extend(asked.iter().zip(&lists).filter(|(_, list)| list.is_err()).map(|it| it.0));
-        Survey { asked, lists, silent }
+        Survey { asked, lists, silent, before }
+    }
+
+    pub fn roster(node: &Node) -> Roster {
+        node.host().map(|it| it.archive.custody.roster()).unwrap_or_default()
     }
 
     /// All that any host has listed. It fails if none has listed anything.
@@ -150,73 +160,56 @@ impl Survey {
         {
             return Err(error.clone());
         }
-        let listed = || self.lists.iter().flatten().flat_map(|list| &list.streams);
-        let mut backlog = Backlog::new();
-        for (stream, numbers) in listed() {
-            let unread = backlog.entry(*stream).or_default().get_or_insert_default();
-            unread.extend(numbers.iter().flatten().map(|&number| (number, None)));
-        }
-        for (stream, _) in listed().filter(|(_, numbers)| numbers.is_none()) {
-            backlog.entry(*stream).or_default().take_if(|unread| unread.is_empty());
-        }
-        Ok(backlog)
+        Ok(backlog_of(self.lists.iter().flatten().map(|list| &list.streams)))
     }
 
     /// Fails unless the hosts that are not silent have all of the archive between them.
     pub async fn ensure_is_whole(&self, node: &Node) -> Result<()> {
-        if node.host()?.archive.may_have_left_bucket(node).await {
+        if node.host()?.archive.custody.may_have_left_bucket(node).await {
             return Err(Error::unavailable(
                 "the archive may have moved, or too few hosts answer to rule that out",
             ));
         }
-        ensure_nothing_is_hidden(node, &self.silent).await?;
-        ensure_others_are_current(node, &self.silent, &self.lists).await?;
-        ensure_disks_are_checked(node, &self.asked, &self.lists).await
+        let lists = self.asked.iter().zip(&self.lists);
+        let heard = lists.filter_map(|(&id, it)| Some((id, it.as_ref().ok()?.comparers.clone())));
+        let turnout = Turnout {
+            heard: heard.collect(),
+            silent: self.silent.clone(),
+            before: self.before.clone(),
+        };
+        if !self.silent.is_empty() {
+            ensure_nothing_is_hidden(node, &turnout).await?;
+        }
+        let (archive, heard) =
+            (&node.host()?.archive, Vec::from_iter(turnout.heard.keys().copied()));
+        if turnout.are_compared()
+            || !archive.store().is_folder()
+            || archive.custody.are_disks_checked(node, &heard).await
+        {
+            return Ok(());
+        }
+        Err(Error::unavailable(
+            "a host has rebooted, and has yet to hear from the others that its disk is no backup",
+        ))
     }
 }
 
-/// Fails if a host that gave a listing may yet be shown by another to be on a backup.
-async fn ensure_disks_are_checked(
-    node: &Node,
-    asked: &[NodeId],
-    lists: &[Result<Listing>],
-) -> Result<()> {
-    let archive = &node.host()?.archive;
-    let listed = || asked.iter().zip(lists).filter_map(|(&id, it)| Some((id, it.as_ref().ok()?)));
-    let hosts = Vec::from_iter(listed().map(|(id, _)| id));
-    // A host counts as having compared folders only once it has checked the disk too.
-    let are_compared = listed()
-        .all(|(id, list)| hosts.iter().all(|&other| other == id || list.comparers.include(other)));
-    if are_compared || !archive.store().is_folder() || archive.are_disks_checked(node, &hosts).await
-    {
-        return Ok(());
-    }
-    Err(Error::unavailable(
-        "a host has rebooted, and has yet to hear from the others that its disk is no backup",
-    ))
-}
-
-/// Fails if a host that gave no listing could have shared a batch with one that may be on a backup of its whole
-/// disk, whose folder looks current and lacks the batch.
-async fn ensure_others_are_current(
-    node: &Node,
-    silent: &[NodeId],
-    lists: &[Result<Listing>],
-) -> Result<()> {
-    if silent.is_empty() {
-        return Ok(());
-    }
-    let (lost, mut others) = (node.lost_hosts().await?, node.archive_keepers());
-    let mut awaited = silent.iter().filter(|host| !lost.contains(host));
-    let Some(host) = awaited.clone().next() else { return Ok(()) };
-    let is_owing = |&&host: &&NodeId| lists.iter().flatten().any(|it| !it.comparers.include(host));
-    if let Some(host) = awaited.find(is_owing) {
-        return Err(Error::unavailable(format_args!(
+/// Fails if a host that gave no listing may have the only copy of a batch.
+async fn ensure_nothing_is_hidden(node: &Node, turnout: &Turnout) -> Result<()> {
+    let (lost, silent) = (node.lost_hosts().await?, &turnout.silent);
+    let explain = |hidden| match hidden {
+        Hidden::AmongSilent => Error::unavailable(format_args!(
+            "hosts {} may have the next events, and are silent",
+            ironfield_core_control::listed(silent)
+        )),
+        Hidden::BesideBackup(host) => Error::unavailable(format_args!(
             "host {host} may have the next events, and has been silent since another host rebooted or \
              was restored; start it, or run `ironfield admin accept-loss {host}`"
-        )));
-    }
-    // A host may also learn only from the others that its disk is old.
+        )),
+    };
+    let awaited = node.host()?.archive.custody.weigh_silence(node, turnout, &lost);
+    let Some(host) = awaited.map_err(explain)? else { return Ok(()) };
+    let mut others = node.archive_keepers();
     others.retain(|other| !silent.contains(&other.id) && !lost.contains(&other.id));
     for (other, report) in others.iter().zip(node.call_each(&others, &GetReport).await) {
         if !report?.core.is_some_and(|core| core.ready) {
@@ -227,26 +220,6 @@ async fn ensure_others_are_current(
         }
     }
     Ok(())
-}
-
-/// Fails if these hosts, which gave no listing, could have every copy of a batch between them.
-async fn ensure_nothing_is_hidden(node: &Node, silent: &[NodeId]) -> Result<()> {
-    let archive = &node.host()?.archive;
-    let holders = Vec::from_iter(silent.iter().filter(|&&it| archive.may_have_last_copies(it)));
-    if (silent.len() < COPIES_NEEDED || archive.are_covered(silent)) && holders.is_empty() {
-        return Ok(());
-    }
-    let (lost, mut keepers) = (node.lost_hosts().await?, with_failure_domains(node.keepers()));
-    keepers.retain(|keeper| silent.contains(&keeper.id));
-    let machines: BTreeSet<_> = keepers.iter().map(|keeper| &keeper.machine).collect();
-    // A host that is not among the members may be on a machine of its own.
-    let machines = machines.len() + silent.len() - keepers.len();
-    let are_too_few = machines < COPIES_NEEDED && holders.iter().all(|it| lost.contains(it));
-    if are_too_few || silent.iter().all(|host| lost.contains(host)) {
-        return Ok(());
-    }
-    let silent = crate::health::listed(silent);
-    Err(Error::unavailable(format_args!("hosts {silent} may have the next events, and are silent")))
 }
 
 /// Asks a host for every stream of `cells`, each with the numbers of its next few batches after
@@ -272,7 +245,7 @@ impl Rpc for ListBatches {
 
     async fn handle(self, node: &Node) -> Result<Self::Response> {
         let archive = &node.host()?.archive;
-        let comparers = archive.comparers();
+        let comparers = archive.custody.comparers();
         let streams = archive.store().next_batches(&self.cells, &self.cursor, PAGE_EVENTS);
         let streams = streams.await.map_err(failed)?;
         let hosts =

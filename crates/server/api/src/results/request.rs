@@ -1,8 +1,9 @@
 //! Answers a reader at whichever node it has asked: waits for news, and narrows the page to its search.
 
-use super::ReadResults;
-use crate::http::Resource;
-use crate::{Error, Node, Result};
+use super::read::ReadResults;
+use crate::error::{Error, Result};
+use crate::limits::Resource;
+use crate::node::Node;
 use bytes::Bytes;
 use ironfield_core_search::{Text, players_of};
 use ironfield_protocol::CellId;

@@ -4,8 +4,9 @@
 //! side by side, and a cell that is known to be down costs a request almost nothing.
 
 use crate::envelope::Target;
-use crate::members::ListMembers;
-use crate::{Error, Node, Result};
+use crate::error::{Error, Result};
+use crate::node::Node;
+use crate::rpc::ListMembers;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;

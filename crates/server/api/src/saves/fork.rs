@@ -6,10 +6,12 @@
 use super::ForkRequest;
 use super::rpcs::{AddFork, AssembleSoFar, EnsureUpgraded, GetSnapshot, PutSnapshot};
 use crate::create::{Loading, new_match};
+use crate::error::{Error, Result};
 use crate::matches::Inspect;
+use crate::node::Node;
 use crate::recorded::{Recorded, Resumed, blocking};
 use crate::replays::Download;
-use crate::{Error, Node, Result, leader, passes};
+use crate::{leader, passes};
 use ironfield_core_host::{Refusal, SaveCall, heritable};
 use ironfield_protocol::api::{ArchivedSnapshot, Created, MatchStatus, Phase, Relative};
 use ironfield_protocol::{Digest, MatchId, Seat, SeatSet, TurnNumber};

@@ -6,9 +6,10 @@ pub mod rpcs;
 
 pub use request::ForkRequest;
 
+use crate::error::{Error, Result};
 use crate::leader::{AtLeader, status_in};
 use crate::matches::{Inspect, unless_cut_off};
-use crate::{Error, Node, Result};
+use crate::node::Node;
 use ironfield_core_host::{Call, OrderError, Refusal, Reply, SaveCall};
 use ironfield_protocol::api::{Forks, MatchStatus, Phase};
 use ironfield_protocol::format::Needs;

@@ -1,24 +1,36 @@
 //! The body of `POST /v1/matches/{id}/fork`. Whatever it leaves out is as in the parent.
 
-use crate::{Error, Result};
-use ironfield_protocol::api::{CreateMatch, MatchStatus};
+use crate::error::{Error, Result};
+use ironfield_protocol::api::{CreateMatch, LABEL_BYTES_MAX, MatchStatus, schema};
+use ironfield_protocol::limits::{PLAYER_ID_BYTES_MAX, SEATS_MAX};
 use ironfield_protocol::registration::Policy;
 use ironfield_protocol::{CellId, Digest, MatchId, MatchSpec, TurnNumber};
+use schemars::JsonSchema;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-#[derive(Default, Deserialize)]
+/// The label, the players and each member of `spec` and `policy` that is left out are as in the parent.
+#[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ForkRequest {
-    /// How many of the parent's turns to keep. By default, all that come before it began to end.
+    /// How many of the parent's turns to keep. By default, all that were saved before it began to end.
     pub turns: Option<TurnNumber>,
+    /// Its `seats`, `turn_hz`, `seed` and `setup` cannot change.
     spec: MatchSpec,
+    /// As in [`CreateMatch`].
+    #[schemars(length(max = LABEL_BYTES_MAX))]
     label: Option<String>,
+    /// As in [`CreateMatch`].
+    #[schemars(length(max = SEATS_MAX), inner(length(min = 1, max = PLAYER_ID_BYTES_MAX)))]
     players: Option<Vec<Option<String>>>,
     policy: Policy,
+    /// As in [`CreateMatch`].
     cell: Option<CellId>,
+    /// As in [`CreateMatch`], but by default the parent's region.
     region: Option<String>,
+    /// As in [`CreateMatch`].
+    #[schemars(transform = schema::ticket_ttl)]
     ticket_ttl_s: Option<u32>,
     /// The body itself, since parsed settings cannot tell one that was left out from its default.
     #[serde(skip)]

@@ -1,12 +1,13 @@
 //! What a fork asks of its parent's cell, and of its own.
 
 use crate::archive::failed;
+use crate::error::{Error, Result};
 use crate::leader::unexpected;
+use crate::node::Node;
 use crate::replays::assemble;
 use crate::results::Survey;
 use crate::rpc::Rpc;
 use crate::transfer::Transfer;
-use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Reply, SaveCall};
 use ironfield_protocol::api::{ProblemCode, Relative};
 use ironfield_protocol::format::{Format, Needs};
@@ -68,7 +69,7 @@ impl Transfer for GetSnapshot {
     const SINCE: Format = Format(2);
 
     async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
-        match node.host()?.archive.find(node, Name::of_snapshot(self.0, self.1)).await {
+        match node.host()?.archive.finder.find(node, Name::of_snapshot(self.0, self.1)).await {
             Lookup::Unreadable => Err(Error::unavailable(format_args!(
                 "the snapshot of turn {} is damaged, or in a part of the archive that is out of reach",
                 self.1
@@ -94,7 +95,7 @@ impl Transfer for PutSnapshot {
         let name = Name::of_snapshot(self.parent, self.turn);
         let file = SnapshotFile::read(name, file.ok_or_else(unexpected)?).await.map_err(failed)?;
         let copy = SnapshotFile { id: self.fork, ..file };
-        node.host()?.archive.add_snapshot(copy).await.map_err(failed)?;
+        node.host()?.archive.ingest.add_snapshot(copy).await.map_err(failed)?;
         Ok(None)
     }
 }
@@ -109,7 +110,7 @@ impl Rpc for AddFork {
     type Response = ();
 
     async fn handle(self, node: &Node) -> Result<()> {
-        node.host()?.archive.add_fork(self.0, self.1).await.map_err(failed)
+        node.host()?.archive.ingest.add_fork(self.0, self.1).await.map_err(failed)
     }
 }
 

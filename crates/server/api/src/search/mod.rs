@@ -7,15 +7,17 @@ pub mod rpcs;
 
 pub use query::SearchQuery;
 
-use crate::http::Resource;
+use crate::error::Result;
+use crate::limits::Resource;
 use crate::matches::Inspect;
-use crate::{Node, Result};
+use crate::node::Node;
 use futures_util::future::try_join;
 use futures_util::{StreamExt, stream};
 use ironfield_core_search::{Findings, Key, Version};
 use ironfield_protocol::CellId;
 use ironfield_protocol::api::{MatchStatus, ProblemCode};
 use rpcs::{ArchivedStatus, Search, SearchCell};
+use schemars::JsonSchema;
 use serde::Serialize;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -25,10 +27,11 @@ const CALLS_AT_ONCE: usize = 64;
 /// After this long, a page that is short stays so.
 const FILL_TIME: Duration = Duration::from_secs(2);
 
-#[derive(Default, Serialize)]
+/// The answer to `GET /v1/search`.
+#[derive(Default, Serialize, JsonSchema)]
 pub struct SearchPage {
     matches: Vec<MatchStatus>,
-    /// The `cursor` of the next page, unless this is the last.
+    /// The `cursor` of the next page, unless this is the last. A short page may not be the last.
     next: Option<String>,
     /// The cells of which some matches may be missing.
     incomplete_cells: BTreeSet<CellId>,

@@ -1,6 +1,6 @@
 //! Reads the parameters of a search.
 
-use crate::{Error, Result};
+use crate::error::{Error, Result};
 use chrono::{DateTime, NaiveDate, NaiveDateTime, NaiveTime};
 use ironfield_core_host::LABEL_BYTES_MAX;
 use ironfield_core_search::{Filter, Key, Text};

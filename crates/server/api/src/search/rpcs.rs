@@ -1,12 +1,13 @@
 //! What a search asks of a cell, and of each of its hosts.
 
-use crate::http::Resource;
+use crate::error::{Error, Result};
 use crate::leader::{AtCore, unexpected};
+use crate::limits::Resource;
 use crate::matches::archived_status;
+use crate::node::Node;
 use crate::results::Survey;
 use crate::roll_call::KnownHosts;
 use crate::rpc::Rpc;
-use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_core_host::{Call, Listing, Reply};
 use ironfield_core_search::{Filter, Findings};
@@ -91,6 +92,7 @@ impl SearchCell {
     }
 
     async fn in_folders(&self, node: &Node, hosts: &[NodeInfo], may_be_whole: bool) -> Part {
+        let before = Survey::roster(node);
         let mut lacking = BTreeSet::from_iter(node.own_hosts().iter().map(|it| it.id));
         let mut found = Findings::default();
         for (host, answer) in
@@ -103,6 +105,7 @@ impl SearchCell {
         // A status is kept as a batch of the feed is, so the same hosts can be spared.
         let can_be_spared = async {
             let mut survey = Survey::of(node, hosts, vec![], &Default::default()).await;
+            survey.before = before;
             survey.silent = lacking.union(&survey.silent.into_iter().collect()).copied().collect();
             survey.ensure_is_whole(node).await.is_ok()
         };
@@ -164,7 +167,7 @@ impl Rpc for SearchStore {
     type Response = Part;
 
     async fn handle(self, node: &Node) -> Result<Part> {
-        let searched = node.host()?.archive.search(node, self.0.filter, self.0.limit).await;
+        let searched = node.host()?.archive.index.search(node, self.0.filter, self.0.limit).await;
         let (found, is_whole) = searched.map_err(crate::archive::failed)?;
         Ok(Part { found, is_whole })
     }
@@ -180,7 +183,7 @@ impl Rpc for ArchivedStatus {
     type Response = MatchStatus;
 
     async fn handle(self, node: &Node) -> Result<MatchStatus> {
-        let _slot = node.host()?.archive.small_reads.acquire().await;
+        let _slot = node.host()?.archive.feed.small_reads.acquire().await;
         archived_status(node, self.0, Error::not_found("the archive no longer has it")).await
     }
 }

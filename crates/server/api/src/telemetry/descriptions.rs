@@ -1,4 +1,4 @@
-//! The help text of every metric. A new metric needs an entry here and a row in `docs/metrics.md`.
+//! The help text of every metric. A new metric needs an entry here and its name in `docs/metrics.md`.
 
 use metrics::{describe_counter, describe_gauge, describe_histogram};
 
@@ -93,7 +93,7 @@ const COUNTERS: &[Description] = &[
     ),
     (
         "ironfield_edge_evicted_total",
-        "Connections without a ticket that were closed to make room for others",
+        "Connections without a ticket that were closed to make room for others, or after 2 s in the listener's backlog",
     ),
     (
         "ironfield_edge_standby_fetches_total",
@@ -125,7 +125,7 @@ const COUNTERS: &[Description] = &[
         "ironfield_edge_feeds_opened_total",
         "Subscriptions to rooms that were opened, including again after a failover",
     ),
-    ("ironfield_edge_welcomed_total", "Clients admitted with a valid ticket"),
+    ("ironfield_edge_welcomed_total", "Clients welcomed with a valid ticket"),
     (
         "ironfield_edge_unreachable_total",
         "Clients disconnected because this edge could not reach their match's leader",
@@ -138,6 +138,14 @@ const COUNTERS: &[Description] = &[
     (
         "ironfield_edge_accept_errors_total",
         "Failures to accept a connection, such as for lack of descriptors",
+    ),
+    (
+        "ironfield_edge_webtransport_offers_total",
+        "Offers of a WebTransport session; if they bring none, its UDP port is blocked",
+    ),
+    (
+        "ironfield_edge_webtransport_calls_ignored_total",
+        "QUIC handshakes for which there was no room, or no offer",
     ),
     ("ironfield_edge_raw_datagrams_total", "UDP packets that the raw sender took from the socket"),
     (
@@ -215,7 +223,7 @@ const GAUGES: &[Description] = &[
     ),
     (
         "ironfield_clock_skew_seconds",
-        "How far the system's wall clock has moved from the node's monotonic clock since the start",
+        "How far the system's wall clock is from the node's own, which ignores one machine's jump and follows most machines of the cell",
     ),
     ("process_resident_memory_bytes", "Resident memory"),
     ("ironfield_edge_players", "Players connected here"),
@@ -275,6 +283,7 @@ const GAUGES: &[Description] = &[
         "ironfield_edge_datagram_connections",
         "Clients connected over UDP; if it is low, they may be falling back to TLS",
     ),
+    ("ironfield_edge_webtransport_sessions", "Open WebTransport sessions"),
     ("ironfield_rooms_led", "Matches whose leader is this host"),
     ("ironfield_rooms_followed", "Matches of which this host is a follower"),
     ("ironfield_rooms_unarchived", "Ended matches that the archive does not have yet"),
@@ -318,8 +327,11 @@ mod tests {
     #[test]
     fn the_documented_metrics_are_the_described_ones() {
         let page = include_str!("../../../../../docs/metrics.md");
-        let documented: BTreeSet<_> =
-            page.lines().filter_map(|row| row.strip_prefix("| `")?.split('`').next()).collect();
+        let documented: BTreeSet<_> = page
+            .lines()
+            .filter(|row| row.starts_with('|'))
+            .flat_map(|row| row.split('`').skip(1).step_by(2))
+            .collect();
         let others = [
             CPU_SECONDS,
             COMMIT_SECONDS,

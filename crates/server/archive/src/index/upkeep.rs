@@ -3,14 +3,17 @@
 //! Now and then it is also compared with a listing of the store, which adds whatever came in another way, as before
 //! there was an index. Only the statuses that it lacks are read.
 
-use super::{Manifest, indexers};
-use crate::store::Standing;
-use crate::{Archive, Blob, Cell, Lookup, Name, PAGE_EVENTS, Result, blocking, read_json};
-use anyhow::ensure;
+use super::{Index, Manifest, indexers};
+use crate::cell::Cell;
+use crate::envelope::read_json;
+use crate::system::blocking;
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
+use ironfield_core_archive::{Lookup, Name, PAGE_EVENTS, Standing};
 use ironfield_core_search::{Tail, Version, entries};
 use ironfield_protocol::api::{FeedEvent, MatchStatus};
 use ironfield_protocol::{MatchId, frame};
+use ironfield_server_storage::Blob;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -60,30 +63,23 @@ impl Upkeep {
     }
 }
 
-impl Archive {
-    /// Stores a new object in this host's store.
-    pub async fn take(&self, name: Name, blob: Blob, archived_unix_s: u64) -> Result<()> {
-        self.store.put(name, blob.clone(), archived_unix_s).await?;
-        self.note_arrival(name, blob).await;
-        Ok(())
-    }
-
+impl Index {
     pub(crate) async fn note_arrival(&self, name: Name, blob: Blob) {
         if self.store.is_folder()
             && version_of(name).is_some()
             && let Ok(status) = read_json(blob).await
         {
-            self.index.state().arrivals.add(&status);
+            self.state().arrivals.add(&status);
         }
     }
 
     pub(crate) async fn keep_indexing(&self, cell: &impl Cell) {
-        let (mut upkeep, mut news) = (Upkeep::new(), self.feed_news());
+        let (mut upkeep, mut news) = (Upkeep::new(), self.feed.news());
         let (mut searched_at, mut outranked_at) = (None, None);
         let is_recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < TAKEN_OVER_AFTER);
         loop {
-            let searches = self.index.state().searches;
-            let is_searched = searches > *self.index.served.borrow();
+            let searches = self.state().searches;
+            let is_searched = searches > *self.served.borrow();
             let is_usable = *self.store.standing() != Standing::Doubted;
             let is_outranked =
                 !self.store.is_folder() && indexers(cell).first() != Some(&cell.me());
@@ -91,16 +87,16 @@ impl Archive {
             outranked_at = (is_usable && is_outranked).then(Instant::now).or(outranked_at);
             let is_wanted = !is_recent(outranked_at) || is_recent(searched_at);
             if !is_usable || !is_wanted {
-                let mut state = self.index.state();
+                let mut state = self.state();
                 *state = super::State { searches: state.searches, ..Default::default() };
                 upkeep = Upkeep::new();
             } else if let Err(error) = self.update_index(cell, &mut upkeep, is_searched).await {
                 tracing::debug!(%error, "cannot update the search index");
-                self.index.state().is_whole = false;
+                self.state().is_whole = false;
             }
-            self.index.served.send_replace(searches);
+            self.served.send_replace(searches);
             tokio::select! {
-                () = self.index.wake.notified() => {}
+                () = self.wake.notified() => {}
                 _ = news.changed() => {}
                 () = sleep(REVIEW_EVERY) => {}
             }
@@ -116,7 +112,7 @@ impl Archive {
         self.store.reach_own()?;
         if !upkeep.is_loaded {
             let file = self.store.read_index_file(MANIFEST).await?;
-            let mut state = self.index.state();
+            let mut state = self.state();
             state.manifest = file.and_then(|it| frame::decode(&it).ok()).unwrap_or_default();
             (state.is_doubted, upkeep.is_loaded) = (self.store.is_folder(), true);
         }
@@ -132,10 +128,10 @@ impl Archive {
         upkeep.held_up_since =
             added.is_err().then(|| upkeep.held_up_since.unwrap_or_else(Instant::now));
         if upkeep.held_up_since.take_if(|it| it.elapsed() > HELD_UP_MAX).is_some() {
-            self.index.state().is_doubted = true;
+            self.state().is_doubted = true;
         }
         let is_whole = !self.is_comparison_due(cell);
-        self.index.state().is_whole = is_whole;
+        self.state().is_whole = is_whole;
         self.drop_expired_files(cell).await;
         let after = self.index_size();
         upkeep.unsaved_since = upkeep.unsaved_since.or((after != before).then(Instant::now));
@@ -152,23 +148,29 @@ impl Archive {
 
     /// How many files it has, and how many bytes besides.
     fn index_size(&self) -> (usize, usize) {
-        let manifest = &self.index.state().manifest;
+        let manifest = &self.state().manifest;
         (manifest.files.len(), manifest.tail.bytes.len())
     }
 
     fn is_comparison_due(&self, cell: &impl Cell) -> bool {
         let every_s =
             if self.store.is_folder() { FOLDER_COMPARED_EVERY_S } else { BUCKET_COMPARED_EVERY_S };
-        let (now, present) = (self.latest_unix_s(), (cell.inherited(), self.identity.moves()));
-        let state = self.index.state();
+        let (now, present) = (
+            self.custody.latest_unix_s(),
+            (cell.inherited(), self.custody.core().identity.moves()),
+        );
+        let state = self.state();
         let Manifest { compared_unix_s, compared_with, .. } = &state.manifest;
         state.is_doubted || *compared_with != present || compared_unix_s.abs_diff(now) > every_s
     }
 
     async fn try_comparison(&self, cell: &impl Cell, upkeep: &mut Upkeep) {
-        let begun = (self.latest_unix_s(), (cell.inherited(), self.identity.moves()));
+        let begun = (
+            self.custody.latest_unix_s(),
+            (cell.inherited(), self.custody.core().identity.moves()),
+        );
         {
-            let mut state = self.index.state();
+            let mut state = self.state();
             (state.is_doubted, state.is_whole, state.manifest.compared_unix_s) = (false, false, 0);
         }
         if let Err(error) = self.compare_index(cell).await {
@@ -180,7 +182,7 @@ impl Archive {
             upkeep.retry_after = RETRY_AFTER_MAX.min(upkeep.retry_after * 2);
             return;
         }
-        let manifest = &mut self.index.state().manifest;
+        let manifest = &mut self.state().manifest;
         (manifest.compared_unix_s, manifest.compared_with) = begun;
         upkeep.retry_after = RETRY_AFTER_MIN;
     }
@@ -188,8 +190,8 @@ impl Archive {
     /// Adds each of the store's statuses that the index lacks. The newest come first, so each file spans little time.
     async fn compare_index(&self, cell: &impl Cell) -> Result<()> {
         if !self.store.is_folder() {
-            let end = self.end_of_feed(cell).await?;
-            self.index.state().manifest.cursor = end;
+            let end = self.feed.end(cell).await?;
+            self.state().manifest.cursor = end;
         }
         let indexed = self.indexed().await?;
         let is_lacking =
@@ -202,7 +204,7 @@ impl Archive {
             Ok(lacking.into_iter().rev())
         });
         let read = |(_, name)| async move {
-            let _slot = self.small_reads.acquire().await;
+            let _slot = self.feed.small_reads.acquire().await;
             Ok(match self.store.get(name).await? {
                 Lookup::Found(file) => {
                     read_json(file).await.map_or(Lookup::Unreadable, Lookup::Found)
@@ -218,7 +220,7 @@ impl Archive {
         while let Some(status) = statuses.next().await {
             let status: Result<Lookup<MatchStatus>> = status;
             match status? {
-                Lookup::Found(status) => self.index.state().manifest.tail.add(&status),
+                Lookup::Found(status) => self.state().manifest.tail.add(&status),
                 Lookup::Unreadable => damaged += 1,
                 Lookup::Absent => {}
             }
@@ -231,14 +233,14 @@ impl Archive {
 
     /// What the index has, in order.
     async fn indexed(&self) -> Result<Vec<(MatchId, Version)>> {
-        let Manifest { files, tail, .. } = self.index.state().manifest.clone();
+        let Manifest { files, tail, .. } = self.state().manifest.clone();
         let mut indexed = Vec::new();
         let mut add = |file: &[u8]| indexed.extend(entries(file).map(|it| (it.key.id, it.version)));
         add(&tail.bytes);
         for file in files {
             match self.store.read_index_file(&file.number.to_string()).await? {
                 Some(entries) => add(&entries),
-                None => self.index.state().forget(file),
+                None => self.state().forget(file),
             }
         }
         let sort = move || {
@@ -249,8 +251,8 @@ impl Archive {
     }
 
     async fn add_arrivals(&self) -> Result<()> {
-        let arrivals = std::mem::take(&mut self.index.state().arrivals);
-        self.index.state().manifest.tail.append(&arrivals);
+        let arrivals = std::mem::take(&mut self.state().arrivals);
+        self.state().manifest.tail.append(&arrivals);
         // It is searched in memory until the folder has room.
         self.close_tail().await.ok();
         Ok(())
@@ -259,15 +261,15 @@ impl Archive {
     /// Adds the feed's new matches. Only for a search does it make sure that this host has been told of all.
     async fn follow_feed(&self, cell: &impl Cell, is_searched: bool) -> Result<()> {
         loop {
-            let (cells, before) = (self.cells(cell), self.index.state().manifest.cursor.clone());
+            let (cells, before) = (self.custody.cells(cell), self.state().manifest.cursor.clone());
             let backlog = match is_searched {
-                true => self.backlog_in_bucket(cell, &cells, &before).await?,
-                false => self.known_backlog(&cells, &before).await?,
+                true => self.feed.backlog_in_bucket(cell, &cells, &before).await?,
+                false => self.feed.known_backlog(&cells, &before).await?,
             };
             let (mut cursor, deadline) = (before.clone(), Instant::now() + REVIEW_EVERY);
             let is_short = backlog.values().flatten().all(|it| it.len() < PAGE_EVENTS);
             let (events, held_up) =
-                self.read_page(cell, backlog.clone(), &mut cursor, deadline.into()).await;
+                self.feed.read_page(cell, backlog.clone(), &mut cursor, deadline.into()).await;
             let is_read = backlog.iter().all(|((stream, _), unread)| {
                 unread.iter().flatten().all(|(number, _)| Some(number) < cursor.get(stream))
             });
@@ -275,10 +277,10 @@ impl Archive {
                 cursor.iter().any(|(stream, next)| next > before.get(stream).unwrap_or(&0));
             for event in events {
                 if let FeedEvent::Result { status } | FeedEvent::CutOff { status } = event {
-                    self.index.state().manifest.tail.add(&status);
+                    self.state().manifest.tail.add(&status);
                 }
             }
-            self.index.state().manifest.cursor = cursor;
+            self.state().manifest.cursor = cursor;
             self.close_tail().await?;
             if is_short && is_read || !has_moved {
                 return held_up;
@@ -288,13 +290,13 @@ impl Archive {
 
     /// Makes a file of the tail, if that is large enough.
     async fn close_tail(&self) -> Result<()> {
-        let (number, now) = (fastrand::u64(..), self.latest_unix_s());
-        let Some(file) = self.index.state().manifest.tail.as_file(number, now) else {
+        let (number, now) = (fastrand::u64(..), self.custody.latest_unix_s());
+        let Some(file) = self.state().manifest.tail.as_file(number, now) else {
             return Ok(());
         };
-        let entries = self.index.state().manifest.tail.bytes.clone();
+        let entries = self.state().manifest.tail.bytes.clone();
         self.write_to_index(&number.to_string(), &entries).await?;
-        let manifest = &mut self.index.state().manifest;
+        let manifest = &mut self.state().manifest;
         manifest.files.insert(file);
         manifest.tail = Tail::default();
         Ok(())
@@ -302,24 +304,24 @@ impl Archive {
 
     async fn save_manifest(&self) -> Result<()> {
         let mut file = Vec::new();
-        frame::put_value(&mut file, &self.index.state().manifest);
+        frame::put_value(&mut file, &self.state().manifest);
         self.write_to_index(MANIFEST, &file).await
     }
 
     async fn write_to_index(&self, name: &str, contents: &[u8]) -> Result<()> {
         if self.store.is_folder() {
-            self.ensure_room(contents.len() as u64).await?;
+            self.store.ensure_room(contents.len() as u64).await?;
         }
-        self.store.write_index_file(name, contents, self.latest_unix_s()).await
+        self.store.write_index_file(name, contents, self.custody.latest_unix_s()).await
     }
 
     /// The index has players' ids, which must not outlast their matches. The sweep deletes what this misses.
     async fn drop_expired_files(&self, cell: &impl Cell) {
         let from_unix_s = self.indexed_from(cell);
-        self.index.state().manifest.tail.drop_before(from_unix_s);
-        let oldest = || self.index.state().manifest.files.first().copied();
+        self.state().manifest.tail.drop_before(from_unix_s);
+        let oldest = || self.state().manifest.files.first().copied();
         while let Some(file) = oldest().filter(|it| it.newest.unix_s < from_unix_s) {
-            self.index.state().forget(file);
+            self.state().forget(file);
             self.store.delete_index_file(&file.number.to_string()).await.ok();
         }
     }

@@ -1,14 +1,11 @@
 //! Lists the streams and batches of the results feed.
 
-use super::{Standing, Store};
-use crate::bookmarks::BOOKMARKS;
-use crate::folder::Folder;
-use crate::layout::{self, BATCHES_PER_SHELF, FEED, Partition};
-use crate::{Name, Result};
-use anyhow::ensure;
+use super::Store;
+use anyhow::{Result, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ironfield_core_archive::{Head, Heads, Positions, Stream};
+use ironfield_core_archive::layout::{self, BATCHES_PER_SHELF, BOOKMARKS, FEED, Partition};
+use ironfield_core_archive::{Head, Heads, Name, NextBatches, Positions, Standing, Stream};
 use ironfield_protocol::CellId;
 use object_store::{ObjectMeta, ObjectStore};
 use std::collections::BTreeSet;
@@ -19,19 +16,18 @@ use std::time::Duration;
 const LISTINGS_AT_ONCE: usize = 32;
 const LISTING_TIME: Duration = Duration::from_secs(10);
 
-/// Streams, each with the next few of its batches. Those are `None` if time ran out.
-pub type NextBatches = Vec<(Stream, Option<Vec<u64>>)>;
-
 impl Store {
     /// The streams of a cell's feed, in order.
     pub async fn streams(&self, cell: CellId) -> Result<Vec<u64>> {
         let streams = self.numbers_in(format!("{FEED}/{cell}"), "").await?;
-        let standing = self.standing().clone();
-        if let Standing::Filling { only_id } = standing {
-            let is_whole = only_id == Some(self.in_folder(Folder::id).await?);
-            ensure!(is_whole, "this folder is still being filled");
-        } else if streams.is_empty() || self.is_folder() {
-            ensure!(self.is_in_place().await?, "the archive is not in its place");
+        // A bucket that has streams is no empty stand-in, and each request to it costs.
+        if streams.is_empty() || self.is_folder() {
+            let standing = self.standing().clone();
+            let why = match standing {
+                Standing::Filling { .. } => "this folder is still being filled",
+                _ => "the archive is not in its place",
+            };
+            ensure!(self.meets(standing.for_listing()).await?, why);
         }
         Ok(streams)
     }

@@ -1,7 +1,8 @@
 //! Each founding of a cell leaves an empty object in its archive, which may outlast all of its disks.
 
 use super::Store;
-use crate::{Result, layout};
+use anyhow::Result;
+use ironfield_core_archive::layout;
 
 impl Store {
     /// Records this founding, and returns whether the archive has known another.

@@ -1,10 +1,13 @@
 //! The files of the search index. They can be made again, so they are replaced freely and never copied.
 
 use super::{Place, Store};
-use crate::layout::{self, INDEX, REPLAYS};
-use crate::{Name, Result, checksum, streaming};
-use anyhow::ensure;
+use crate::envelope;
+use crate::streaming;
+use crate::system::blocking;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
+use ironfield_core_archive::Name;
+use ironfield_core_archive::layout::{self, INDEX, REPLAYS};
 use ironfield_protocol::CellId;
 use object_store::ObjectStoreExt;
 
@@ -40,7 +43,7 @@ impl Store {
                 ),
             )
         };
-        Ok(crate::blocking(move || Ok(open())).await?)
+        Ok(blocking(move || Ok(open())).await?)
     }
 
     pub(crate) async fn write_index_file(
@@ -51,7 +54,7 @@ impl Store {
     ) -> Result<()> {
         ensure!(self.is_in_place().await?, "the archive is not in its place");
         let (path, file) =
-            (self.index_path(name), checksum::with_trailer([MAGIC, contents].concat()));
+            (self.index_path(name), envelope::with_trailer([MAGIC, contents].concat()));
         match self.reach()? {
             Place::Folder(..) => {
                 self.in_folder(move |it| it.replace_file(&path, &file, unix_s)).await

@@ -3,9 +3,9 @@
 use super::{Place, Store};
 use crate::bucket::cause_of;
 use crate::folder::Folder;
-use crate::{Lookup, Name, Result, layout};
-use anyhow::bail;
+use anyhow::{Result, bail};
 use futures_util::{StreamExt, TryStreamExt};
+use ironfield_core_archive::{Lookup, Name, layout};
 use ironfield_protocol::CellId;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -67,18 +67,24 @@ impl Store {
     }
 }
 
-#[tokio::test]
-async fn an_attachment_expires_with_its_status_and_no_sooner() {
-    let (root, id, cell) = (tempfile::tempdir().unwrap(), Default::default(), CellId(0));
-    let (archive, scratch) = (root.path().to_str().unwrap(), root.path().into());
-    let location = crate::Location { archive, cell, host: ironfield_protocol::NodeId(1), scratch };
-    let store = Store::open(location, ironfield_server_net::Faults::none()).unwrap();
-    for (name, unix_s) in
-        [(Name::of_attachment(id, crate::Attachment::Network), 10), (Name::Status(id), 30)]
-    {
-        let file = crate::Blob::Memory("any".into());
-        store.in_folder(move |folder| folder.create(name, &file, unix_s)).await.unwrap();
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_attachment_expires_with_its_status_and_no_sooner() {
+        let (root, id, cell) = (tempfile::tempdir().unwrap(), Default::default(), CellId(0));
+        let (archive, scratch) = (root.path().to_str().unwrap(), root.path().into());
+        let location =
+            crate::store::Location { archive, cell, host: ironfield_protocol::NodeId(1), scratch };
+        let store = Store::open(location, ironfield_server_net::Faults::none()).unwrap();
+        for (name, unix_s) in
+            [(Name::of_attachment(id, crate::Attachment::Network), 10), (Name::Status(id), 30)]
+        {
+            let file = crate::Blob::Memory("any".into());
+            store.in_folder(move |folder| folder.create(name, &file, unix_s)).await.unwrap();
+        }
+        let expire = async |unix_s| store.expire(layout::REPLAYS, cell, unix_s).await.unwrap();
+        assert_eq!([expire(20).await, expire(40).await], [0, 2]);
     }
-    let expire = async |unix_s| store.expire(layout::REPLAYS, cell, unix_s).await.unwrap();
-    assert_eq!([expire(20).await, expire(40).await], [0, 2]);
 }

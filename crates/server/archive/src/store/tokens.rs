@@ -2,9 +2,11 @@
 //! whoever sees it has the store itself.
 
 use super::{Place, Store};
-use crate::{Blob, Result, layout};
-use anyhow::ensure;
+use crate::system;
+use anyhow::{Result, ensure};
+use ironfield_core_archive::layout;
 use ironfield_protocol::CellId;
+use ironfield_server_storage::Blob;
 use object_store::ObjectStoreExt;
 
 impl Store {
@@ -35,7 +37,7 @@ impl Store {
     /// Leaves a new token in a bucket, whether or not that is the cell's. A folder gets none.
     pub(crate) async fn post_token(&self) -> Result<Option<u64>> {
         let Place::Bucket(bucket) = self.reach()? else { return Ok(None) };
-        let token = crate::random();
+        let token = system::random();
         bucket.create(&self.token_path(token).into(), Blob::Memory(Default::default())).await?;
         Ok(Some(token))
     }

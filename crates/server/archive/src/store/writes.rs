@@ -1,9 +1,12 @@
 //! Stores objects: once only, and only in the archive that is the cell's.
 
-use super::{FOLDERS, Place, Standing, Store};
+use super::{Place, Store};
+use crate::checksum;
 use crate::stamp::Stamp;
-use crate::{Blob, Lookup, Name, Result, checksum, layout, streaming};
-use anyhow::{Context, bail, ensure};
+use crate::streaming;
+use anyhow::{Context, Result, bail, ensure};
+use ironfield_core_archive::{FOLDERS, Lookup, Name, layout};
+use ironfield_server_storage::Blob;
 use object_store::ObjectStoreExt;
 
 impl Store {
@@ -28,6 +31,14 @@ impl Store {
         Ok(())
     }
 
+    /// The folder may share its disk with the data directory, so repair stays well clear of the reserve.
+    pub(crate) async fn ensure_room(&self, bytes: u64) -> Result<()> {
+        let free = self.in_folder(|folder| folder.free_bytes()).await?;
+        let kept = self.reserve_bytes / 2 * 3;
+        ensure!(free >= kept + bytes, "its disk has no room for more copies");
+        Ok(())
+    }
+
     /// Fails unless a bucket takes writes, and can be trusted to replace nothing.
     pub(crate) async fn ensure_writable(&self) -> Result<()> {
         let Place::Bucket(bucket) = self.reach()? else { return Ok(()) };
@@ -38,7 +49,7 @@ impl Store {
     /// volume can go away at any time, and leave an empty directory in its place.
     async fn write(&self, name: Name, blob: Blob, archived_unix_s: u64) -> Result<bool> {
         self.reach_own()?;
-        let was_right = self.is_folder() && matches!(*self.standing(), Standing::Confirmed(_));
+        let was_right = self.is_folder() && self.standing().is_confirmed();
         let ensure_in_place = async || {
             let is_gone = was_right && self.read_mark().await?.is_none_or(|it| it != FOLDERS);
             ensure!(!is_gone, "the archive is not in its place");

@@ -8,12 +8,12 @@ use std::fs;
 const STATE: Attachment = Attachment::State(2);
 
 async fn find(host: &Host<'_>, attachment: Attachment) -> Lookup<Bytes> {
-    host.archive().find_attachment(host, ID, attachment).await.unwrap()
+    host.archive().finder.find_attachment(host, ID, attachment).await.unwrap()
 }
 
 async fn add_with(host: &Host<'_>, record: &'static str) -> anyhow::Result<()> {
     let ((status, replay), record) = (version(9), [(Attachment::Network, record.into())]);
-    host.archive().add_match_with(host, status, Some(replay), record.into()).await
+    host.archive().ingest.add_match_with(host, status, Some(replay), record.into()).await
 }
 
 #[tokio::test]
@@ -51,8 +51,8 @@ async fn an_attachment_of_its_own_is_copied_checked_and_never_replaced() {
         let [first, second, third] = [0, 1, 2].map(|index| cell.host(index));
         let file = |host: &Host| host.file("state-0000000000000002.attachment");
         cell.silent.lock().unwrap().insert(2);
-        first.archive().attach(&first, ID, STATE, "first".into()).await.unwrap();
-        second.archive().attach(&second, ID, STATE, "second".into()).await.unwrap();
+        first.archive().ingest.attach(&first, ID, STATE, "first".into()).await.unwrap();
+        second.archive().ingest.attach(&second, ID, STATE, "second".into()).await.unwrap();
         cell.silent.lock().unwrap().clear();
         until("the third host has a copy", async || file(&third).exists()).await;
         fs::write(file(&first), b"rot").unwrap();

@@ -33,13 +33,13 @@ fn a_doubt_that_cannot_be_saved_in_the_record_outlasts_a_restart() {
         // As on a full disk, the record cannot be replaced.
         fs::rename(&record, root.join("record")).unwrap();
         fs::create_dir(&record).unwrap();
-        archive.doubt_folder(is_old).unwrap();
+        archive.custody.doubt_folder(is_old).unwrap();
         fs::remove_dir(&record).unwrap();
         fs::rename(root.join("record"), &record).unwrap();
 
         let doubt = Comparers::Only { hosts: [].into(), is_old };
-        assert_eq!(open_archive(root, 0, 0).comparers(), doubt, "the doubt is forgotten");
-        let is_over = async || open_archive(root, 0, 0).comparers().include(NodeId(1));
+        assert_eq!(open_archive(root, 0, 0).custody.comparers(), doubt, "the doubt is forgotten");
+        let is_over = async || open_archive(root, 0, 0).custody.comparers().include(NodeId(1));
         finish(Cell::run(root, async |_| until("the doubt is over", is_over).await));
     }
 }
@@ -72,13 +72,13 @@ fn suffer(root: &Path, Harm { restored, emptied, is_old, is_after_loss }: Harm) 
         cell.silent.lock().unwrap().insert(0);
         cell.host(1).add(3).await.unwrap();
         if is_after_loss {
-            cell.host(0).archive().write_off(&[NodeId(2)], &[], 1).await.unwrap();
+            cell.host(0).archive().custody.write_off(&[NodeId(2)], &[], 1).await.unwrap();
         }
     }));
     restored.iter().for_each(|part| copy(backup, root, part));
     emptied.iter().for_each(|part| fs::remove_dir_all(root.join(part)).unwrap());
     let archives = [0, 1, 2].map(|index| open_archive(root, index, 0));
-    archives[1..].iter().for_each(|it| it.doubt_folder(is_old).unwrap());
+    archives[1..].iter().for_each(|it| it.custody.doubt_folder(is_old).unwrap());
     archives
 }
 
@@ -86,7 +86,7 @@ fn assert_no_replay_is_denied(harm: Harm) {
     let root = tempfile::tempdir().unwrap();
     let (root, archives) = (root.path(), suffer(root.path(), harm));
     let story = Cell::run_with(root, archives, async |cell| {
-        let found = cell.host(0).archive().find(&cell.host(0), Name::Replay(ID)).await;
+        let found = cell.host(0).archive().finder.find(&cell.host(0), Name::Replay(ID)).await;
         assert!(!matches!(found, Lookup::Absent), "a replay is denied with no order");
     });
     // Hosts that wait for an order never begin the story.
@@ -97,8 +97,8 @@ async fn accept_archive(cell: &Cell) {
     let host = cell.host(0);
     let hosts = [0, 1, 2].map(NodeId);
     // The order is refused if another host ends a doubt meanwhile.
-    while let Some(as_of) = host.archive().pending_move(&host, &hosts).await.unwrap()
-        && host.archive().accept_move(&host, &hosts, as_of).await.is_err()
+    while let Some(as_of) = host.archive().custody.pending_move(&host, &hosts).await.unwrap()
+        && host.archive().custody.accept_move(&host, &hosts, as_of).await.is_err()
     {}
     until("the order has ended the wait", async || cell.is_well()).await;
 }
@@ -114,7 +114,7 @@ fn an_empty_folder_beside_an_earlier_copy_on_a_blank_host_waits_for_an_order() {
         until("it is judged", async || waits() || cell.is_well()).await;
         // The wait must outlast the hosts' next round of asking each other.
         tokio::time::sleep(Duration::from_secs(6)).await;
-        let found = host.archive().find(&host, Name::Replay(ID)).await;
+        let found = host.archive().finder.find(&host, Name::Replay(ID)).await;
         assert!(!matches!(found, Lookup::Absent), "a replay is denied with no order");
         accept_archive(cell).await;
     }));
@@ -147,8 +147,9 @@ fn a_disk_that_a_witness_shows_to_be_old_saves_that_without_waiting_for_other_ho
 /// Host 1 must ask for an order and deny nothing, until `accept-archive` ends that.
 async fn assert_it_takes_an_order(cell: &Cell) {
     let (host, old) = (cell.host(0), cell.host(1));
-    let is_denied =
-        async || matches!(host.archive().find(&host, Name::Replay(ID)).await, Lookup::Absent);
+    let is_denied = async || {
+        matches!(host.archive().finder.find(&host, Name::Replay(ID)).await, Lookup::Absent)
+    };
     let waits = || old.archive().problem(&old).is_some_and(|it| it.contains("accept-archive"));
     until("it asks for an order", async || {
         assert!(!is_denied().await, "a replay is denied with no order");
@@ -180,7 +181,7 @@ fn two_disks_that_are_known_to_be_old_deny_no_replay() {
 
     // That order does not cover the next restore.
     let archives = [0, 1, 2].map(|index| open_archive(root.path(), index, 0));
-    archives[1..].iter().for_each(|it| it.doubt_folder(true).unwrap());
+    archives[1..].iter().for_each(|it| it.custody.doubt_folder(true).unwrap());
     drop(archives);
     // Nor does a restart end the wait.
     let archives = [0, 1, 2].map(|index| open_archive(root.path(), index, 0));
@@ -207,7 +208,7 @@ const BACKUP_BESIDE_EMPTY_FOLDER: Harm =
 async fn assert_nothing_is_denied_for_a_while(cell: &Cell) {
     let (host, began) = (cell.host(0), Instant::now());
     while began.elapsed() < Duration::from_secs(7) {
-        let found = host.archive().find(&host, Name::Replay(ID)).await;
+        let found = host.archive().finder.find(&host, Name::Replay(ID)).await;
         assert!(!matches!(found, Lookup::Absent), "a replay is denied with no order");
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
@@ -276,7 +277,7 @@ fn disks_that_are_restored_one_at_a_time_need_no_order() {
     settle(root.path());
     for restored in [1, 2] {
         let archives = [0, 1, 2].map(|index| open_archive(root.path(), index, 0));
-        archives[restored].doubt_folder(true).unwrap();
+        archives[restored].custody.doubt_folder(true).unwrap();
         // The first has been filled, and still remembers its restore, when the second begins.
         let record = root.path().join(format!("data-{restored}/archive-id"));
         let is_filled =
@@ -308,7 +309,7 @@ fn an_earlier_copy_that_is_mounted_under_a_blank_host_denies_no_replay() {
         mount("volume");
         // The wait must outlast the hosts' next round of asking each other.
         tokio::time::sleep(Duration::from_secs(7)).await;
-        let found = cell.host(0).archive().find(&cell.host(0), Name::Replay(ID)).await;
+        let found = cell.host(0).archive().finder.find(&cell.host(0), Name::Replay(ID)).await;
         assert!(!matches!(found, Lookup::Absent), "a replay is denied with no order");
         accept_archive(cell).await;
     }));
@@ -320,11 +321,15 @@ fn a_restore_is_forgotten_though_a_lost_host_never_compares_folders() {
     let root = root.path();
     settle(root);
     let archives = [0, 1, 2].map(|index| open_archive(root, index, 0));
-    archives[1].doubt_folder(true).unwrap();
+    archives[1].custody.doubt_folder(true).unwrap();
     finish(Cell::run_at_once(root, archives, async |cell| {
         [&cell.silent, &cell.off].iter().for_each(|hosts| _ = hosts.lock().unwrap().insert(0));
-        let is_old =
-            || matches!(cell.host(1).archive().comparers(), Comparers::Only { is_old: true, .. });
+        let is_old = || {
+            matches!(
+                cell.host(1).archive().custody.comparers(),
+                Comparers::Only { is_old: true, .. }
+            )
+        };
         until("it no longer counts as old", async || !is_old()).await;
     }));
 }
@@ -335,9 +340,9 @@ fn a_lost_host_that_reboots_on_a_backup_needs_no_further_order() {
     let root = root.path();
     settle(root);
     let archives = [0, 1, 2].map(|index| open_archive(root, index, 0));
-    archives[1].doubt_folder(false).unwrap();
+    archives[1].custody.doubt_folder(false).unwrap();
     finish(async {
-        archives[0].write_off(&[NodeId(1), NodeId(7)], &[], 1).await.unwrap();
+        archives[0].custody.write_off(&[NodeId(1), NodeId(7)], &[], 1).await.unwrap();
         Cell::run_at_once(root, archives, async |cell| {
             // It cannot find its objects on the others, and so may have last copies when the witness speaks.
             cell.silent.lock().unwrap().insert(2);

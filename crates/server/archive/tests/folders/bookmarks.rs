@@ -11,7 +11,7 @@ async fn a_bookmark_takes_nothing_of_a_disks_reserve() {
         .map(|(index, reserve)| open_archive(root, index, reserve));
     Cell::run_with(root, archives, async |cell| {
         let host = cell.host(0);
-        host.archive().save_bookmark(&host, "key", Positions::from([(1, 1)])).await.unwrap();
+        host.archive().feed.save_bookmark(&host, "key", Positions::from([(1, 1)])).await.unwrap();
         let has_it = [0, 1, 2].map(|index| root.join(format!("{index}/feed/0/0")).exists());
         assert_eq!(has_it, [true, true, false]);
     })
@@ -23,7 +23,7 @@ async fn the_bookmarks_of_earlier_readers_do_not_shut_out_the_next() {
     in_a_cell(async |cell| {
         let host = cell.host(0);
         let save = async |key: &str, next| {
-            host.archive().save_bookmark(&host, key, Positions::from([(1, next)])).await
+            host.archive().feed.save_bookmark(&host, key, Positions::from([(1, next)])).await
         };
         for reader in 0..30 {
             assert!(save(&format!("key {reader}"), reader).await.is_ok(), "a reader is refused");

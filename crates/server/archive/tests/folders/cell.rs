@@ -107,7 +107,10 @@ pub fn open_archive(root: &Path, index: usize, reserve_bytes: u64) -> Archive {
 
 /// These hosts say how far the archive's disk had come.
 pub fn check_disk(archive: &Archive, hosts: &[u32], is_old: bool) {
-    archive.note_disk_checked(&hosts.iter().copied().map(NodeId).collect(), is_old).unwrap();
+    archive
+        .custody
+        .note_disk_checked(&hosts.iter().copied().map(NodeId).collect(), is_old)
+        .unwrap();
 }
 
 impl Cell {
@@ -209,7 +212,7 @@ impl Host<'_> {
 
     pub async fn add(&self, turns: u32) -> Result<()> {
         let (status, replay) = version(turns);
-        self.archive().add_match(self, status, Some(replay)).await
+        self.archive().ingest.add_match(self, status, Some(replay)).await
     }
 }
 
@@ -240,23 +243,23 @@ impl ironfield_server_archive::Cell for Host<'_> {
         if self.cell.drops_probes.load(Relaxed) {
             std::future::pending::<()>().await;
         }
-        Ok(self.reach(host)?.answer_probe(probe))
+        Ok(self.reach(host)?.custody.answer_probe(probe))
     }
 
     async fn whereabouts(&self, host: NodeId, inquiry: Inquiry) -> Result<Whereabouts> {
-        Ok(self.reach(host)?.whereabouts(inquiry).await)
+        Ok(self.reach(host)?.custody.whereabouts(inquiry).await)
     }
 
     async fn news(&self, host: NodeId) -> Result<News> {
-        Ok(self.reach(host)?.news_for(self.me()))
+        Ok(self.reach(host)?.custody.news_for(self.me()))
     }
 
     async fn tell_head(&self, host: NodeId, stream: u64, head: Head) -> Result<()> {
-        self.reach(host).map(|archive| archive.hear_head(stream, head))
+        self.reach(host).map(|archive| archive.feed.hear_head(stream, head))
     }
 
     async fn heads(&self, host: NodeId, own: Digest) -> Result<HeadsReport> {
-        Ok(self.reach(host)?.report_heads(self, own))
+        Ok(self.reach(host)?.feed.report_heads(self, own))
     }
 
     async fn compare(&self, host: NodeId, summary: &Summary) -> Result<Difference> {

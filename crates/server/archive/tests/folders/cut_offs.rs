@@ -15,17 +15,17 @@ fn prefix(turns: u32, reason: CutOffReason) -> (MatchStatus, Blob) {
 
 async fn cut(host: &Host<'_>, turns: u32) -> anyhow::Result<()> {
     let (status, replay) = prefix(turns, CutOffReason::Sealed);
-    host.archive().add_match(host, status, Some(replay)).await
+    host.archive().ingest.add_match(host, status, Some(replay)).await
 }
 
 /// The phase and the turns of the status that this host serves, once its replay is seen to agree.
 async fn served(host: &Host<'_>) -> Lookup<(Phase, u32)> {
-    let status: MatchStatus = match host.archive().find_match(host, ID, Part::Status).await {
+    let status: MatchStatus = match host.archive().finder.find_match(host, ID, Part::Status).await {
         Lookup::Found(file) => read_json(file).await.unwrap(),
         Lookup::Absent => return Lookup::Absent,
         Lookup::Unreadable => return Lookup::Unreadable,
     };
-    let replay = host.archive().find_match(host, ID, Part::Replay).await.found().unwrap();
+    let replay = host.archive().finder.find_match(host, ID, Part::Replay).await.found().unwrap();
     assert_eq!(bytes(&replay), bytes(&version(status.room.turns).1));
     Lookup::Found((status.room.phase, status.room.turns))
 }
@@ -88,8 +88,11 @@ async fn a_prefix_does_not_pass_for_the_replay_of_a_result_whose_turns_are_lost(
         let host = cell.host(0);
         cut(&host, 5).await.unwrap();
         let status = MatchStatus { turns_lost: true, ..version(9).0 };
-        host.archive().add_match(&host, status, None).await.unwrap();
-        assert!(matches!(host.archive().find_match(&host, ID, Part::Replay).await, Lookup::Absent));
+        host.archive().ingest.add_match(&host, status, None).await.unwrap();
+        assert!(matches!(
+            host.archive().finder.find_match(&host, ID, Part::Replay).await,
+            Lookup::Absent
+        ));
     })
     .await;
 }
@@ -102,7 +105,7 @@ async fn two_replicas_that_keep_the_same_turns_for_different_reasons_both_succee
         *cell.silent.lock().unwrap() = [2].into();
         let hosts = [0, 1].map(|index| cell.host(index));
         let (status, replay) = prefix(5, CutOffReason::Ahead);
-        let other = hosts[1].archive().add_match(&hosts[1], status, Some(replay));
+        let other = hosts[1].archive().ingest.add_match(&hosts[1], status, Some(replay));
         let (first, second) = tokio::join!(cut(&hosts[0], 5), other);
         assert!(first.is_ok() && second.is_ok(), "{first:?} {second:?}");
         assert_eq!(announced(cell).await, [5, 5]);
@@ -115,7 +118,7 @@ async fn a_group_on_an_old_log_is_told_that_its_match_was_cut_off() {
     in_a_cell(async |cell| {
         let host = cell.host(0);
         cut(&cell.host(1), 5).await.unwrap();
-        assert!(host.archive().complete_match(&host, ID, &[]).await.unwrap());
+        assert!(host.archive().ingest.complete_match(&host, ID, &[]).await.unwrap());
     })
     .await;
 }

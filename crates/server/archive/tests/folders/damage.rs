@@ -16,7 +16,7 @@ async fn a_file_with_another_objects_contents_is_damaged() {
         let replay = Replay::new(Header { match_id: other, ..Header::default() });
         let replay = Blob::Memory(replay.write(Codec::Zstd).into());
         let status = MatchStatus { id: other, ..version(0).0 };
-        host.archive().add_match(&host, status, Some(replay)).await.unwrap();
+        host.archive().ingest.add_match(&host, status, Some(replay)).await.unwrap();
         let store = host.archive().store();
         let stream = store.streams(CellId(0)).await.unwrap()[0];
         let [first, second] = [0, 1].map(|number| Name::Batch { stream, number });
@@ -27,7 +27,8 @@ async fn a_file_with_another_objects_contents_is_damaged() {
             (first, second),
             (first, Name::Status(ID)),
         ] {
-            let read = async |name| bytes(&host.archive().find(&host, name).await.found().unwrap());
+            let read =
+                async |name| bytes(&host.archive().finder.find(&host, name).await.found().unwrap());
             let right = read(name).await;
             fs::write(host.path(name), read(source).await).unwrap();
             assert_eq!(store.checksum_of(name).await.unwrap(), Lookup::Unreadable, "{name:?}");
@@ -71,7 +72,7 @@ async fn a_directory_that_cannot_be_listed_is_a_problem_until_it_can() {
 async fn a_batch_that_is_listed_and_cannot_be_found_is_reported_until_it_is_no_longer_listed() {
     in_a_cell(async |cell| {
         let (host, name) = (cell.host(0), Name::Batch { stream: 1, number: 0 });
-        assert!(host.archive().find_batch(&host, name, None).await.is_err());
+        assert!(host.archive().feed.find_batch(&host, name, None).await.is_err());
         assert!(host.archive().problem(&host).unwrap().contains("feed/0/1/0/0.json"));
         until("it is forgotten", async || host.archive().problem(&host).is_none()).await;
     })

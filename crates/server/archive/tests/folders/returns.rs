@@ -15,14 +15,17 @@ async fn a_last_copy_is_served_again_only_once_its_folder_would_be_missed() {
         }
         cell.silent.lock().unwrap().extend([1, 2]);
         for host in [2, 1] {
-            reader.archive().write_off(&[NodeId(host)], &[], host.into()).await.unwrap();
+            reader.archive().custody.write_off(&[NodeId(host)], &[], host.into()).await.unwrap();
         }
         // The round of asking that the orders began must not find it back already.
         tokio::time::sleep(std::time::Duration::from_millis(200)).await;
         cell.silent.lock().unwrap().remove(&1);
-        let find = async || reader.archive().find(&reader, Name::Replay(ID)).await.found();
+        let find = async || reader.archive().finder.find(&reader, Name::Replay(ID)).await.found();
         until("it is served", async || find().await.is_some()).await;
-        assert!(reader.archive().may_have_last_copies(NodeId(1)), "it would pass for a new host");
+        assert!(
+            reader.archive().custody.may_have_last_copies(NodeId(1)),
+            "it would pass for a new host"
+        );
     })
     .await;
 }
@@ -34,8 +37,11 @@ async fn what_is_copied_in_by_hand_before_a_loss_is_accepted_is_copied_on_before
         let path = hosts[0].file("replay");
         std::fs::create_dir_all(path.parent().unwrap()).unwrap();
         std::fs::write(path, bytes(&version(3).1)).unwrap();
-        hosts[0].archive().write_off(&[NodeId(9)], &[], 1).await.unwrap();
-        until("it has checked", async || !hosts[0].archive().may_have_last_copies(NodeId(0))).await;
+        hosts[0].archive().custody.write_off(&[NodeId(9)], &[], 1).await.unwrap();
+        until("it has checked", async || {
+            !hosts[0].archive().custody.may_have_last_copies(NodeId(0))
+        })
+        .await;
         assert!(hosts.iter().all(|host| host.file("replay").exists()), "it has one copy");
     })
     .await;
@@ -46,10 +52,10 @@ async fn a_batch_that_is_copied_back_into_one_folder_is_copied_on_before_health_
     in_a_cell(async |cell| {
         let hosts = [0, 1, 2].map(|index| cell.host(index));
         let (reader, name) = (&hosts[0], Name::Batch { stream: 1, number: 0 });
-        assert!(reader.archive().find_batch(reader, name, Some(u64::MAX / 2)).await.is_err());
+        assert!(reader.archive().feed.find_batch(reader, name, Some(u64::MAX / 2)).await.is_err());
         std::fs::create_dir_all(reader.path(name).parent().unwrap()).unwrap();
         std::fs::write(reader.path(name), r#"{"previous":null,"events":[]}"#).unwrap();
-        reader.archive().find_batch(reader, name, None).await.unwrap();
+        reader.archive().feed.find_batch(reader, name, None).await.unwrap();
         until("all is well", async || hosts.iter().all(|it| it.archive().problem(it).is_none()))
             .await;
         assert!(hosts.iter().all(|host| host.path(name).exists()), "it has one copy");
@@ -65,9 +71,9 @@ async fn assert_a_lost_host_serves_nothing(silent: &[usize], apart: &[usize]) {
         cell.silent.lock().unwrap().extend(silent);
         cell.apart.lock().unwrap().extend(apart);
         tokio::time::sleep(SILENT_AFTER).await;
-        other.archive().write_off(&[NodeId(1), NodeId(2)], &[], 1).await.unwrap();
-        let served = lost.archive().get_own(&lost, Name::Replay(ID)).await.unwrap().found();
-        let is_missed = other.archive().may_have_last_copies(NodeId(1));
+        other.archive().custody.write_off(&[NodeId(1), NodeId(2)], &[], 1).await.unwrap();
+        let served = lost.archive().finder.get_own(&lost, Name::Replay(ID)).await.unwrap().found();
+        let is_missed = other.archive().custody.may_have_last_copies(NodeId(1));
         assert!(is_missed || served.is_none(), "it serves what would not be missed");
     })
     .await;
@@ -98,9 +104,9 @@ async fn a_folder_that_returns_from_its_loss_mends_the_damaged_copies_of_the_oth
         let hosts = [0, 1, 2].map(|index| cell.host(index));
         hosts[0].add(5).await.unwrap();
         hosts[..2].iter().for_each(|it| std::fs::write(it.file("replay"), b"rot").unwrap());
-        hosts[0].archive().write_off(&[NodeId(2)], &[], 1).await.unwrap();
+        hosts[0].archive().custody.write_off(&[NodeId(2)], &[], 1).await.unwrap();
         for host in &hosts {
-            let find = async || host.archive().find(host, Name::Replay(ID)).await.found();
+            let find = async || host.archive().finder.find(host, Name::Replay(ID)).await.found();
             until("it is served", async || find().await.is_some()).await;
             assert_eq!(find().await.as_ref().map(bytes), Some(bytes(&version(5).1)));
         }

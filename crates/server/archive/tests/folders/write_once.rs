@@ -64,7 +64,9 @@ async fn a_replay_without_a_status_gets_one_that_agrees_with_it() {
             cell.host(1).archive().store().put(Name::Replay(ID), version(9).1, 0).await.unwrap();
             match offered {
                 Some(turns) => host.add(turns).await.unwrap(),
-                None => assert!(host.archive().complete_match(&host, ID, &[]).await.unwrap()),
+                None => {
+                    assert!(host.archive().ingest.complete_match(&host, ID, &[]).await.unwrap())
+                }
             }
             let [status] = &results(host.archive().store()).await[..] else { panic!() };
             assert_eq!((status.room.turns, status.result.is_some()), (9, offered == Some(9)));
@@ -78,9 +80,10 @@ async fn a_replay_without_a_status_gets_one_that_agrees_with_it() {
 async fn a_match_is_absent_only_if_every_host_that_is_not_lost_has_looked() {
     in_a_cell(async |cell| {
         let (host, other) = (cell.host(0), cell.host(2));
-        let has_it = async |lost| host.archive().complete_match(&host, ID, lost).await.ok();
-        let is_absent =
-            async || matches!(host.archive().find(&host, Name::Replay(ID)).await, Lookup::Absent);
+        let has_it = async |lost| host.archive().ingest.complete_match(&host, ID, lost).await.ok();
+        let is_absent = async || {
+            matches!(host.archive().finder.find(&host, Name::Replay(ID)).await, Lookup::Absent)
+        };
         assert_eq!((has_it(&[]).await, is_absent().await), (Some(false), true));
         cell.silent.lock().unwrap().insert(2);
         assert_eq!((has_it(&[]).await, is_absent().await), (None, false));

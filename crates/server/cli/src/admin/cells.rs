@@ -1,6 +1,7 @@
 //! `ironfield admin health --all`.
 
-use super::{Args, REMEDIES, named, other_keys, own_key_digests};
+use super::args::Args;
+use super::report::{REMEDIES, named, other_keys, own_key_digests};
 use anyhow::Result;
 use ironfield_protocol::api::{CellSummary, Cells};
 use ironfield_server_api::Client;

@@ -11,7 +11,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 const FRAME: Duration = Duration::from_millis(50);
-const ORDERS_PER_TURN: f32 = 0.25;
+const MOVES_PER_TURN: f32 = 0.25;
 
 /// What a bot has seen since it was last asked.
 #[derive(Default)]
@@ -91,9 +91,9 @@ fn play(mut client: Client, seat: Seat, length: TurnNumber, shared: &Arc<Shared>
                         let kills = world.players().iter().map(|it| it.kills);
                         let (_, winner) = kills.zip(0..).max().unwrap_or_default();
                         client.finish_with(format!("seat {winner} won").as_bytes()).ok();
-                    } else if fastrand::f32() < ORDERS_PER_TURN {
-                        // An order that is refused in a long outage is not worth keeping.
-                        client.send(&script.order(fastrand::usize(8..=24))).ok();
+                    } else if fastrand::f32() < MOVES_PER_TURN {
+                        // A move that is refused in a long outage is not worth keeping.
+                        client.send(&script.next_move(fastrand::usize(8..=24))).ok();
                     }
                 }
                 (Request::Hash { turn }, Some(world)) => client.report(turn, world.hash()),

@@ -2,7 +2,7 @@
 //! console keeps working when it kills a host. It also adds the routes under `/dev`, which no real
 //! server has.
 
-use super::{Client, Dev};
+use super::show::{Dev, VISITOR};
 use axum::extract::{DefaultBodyLimit, Path, Request, State};
 use axum::http::{HeaderMap, HeaderName, Method, Uri, header};
 use axum::middleware::{Next, from_fn_with_state};
@@ -13,7 +13,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryFutureExt};
 use ironfield_protocol::api::{Pass, ProblemCode};
 use ironfield_protocol::{MatchId, NodeId};
-use ironfield_server_api::Error;
+use ironfield_server_api::{Client, Error};
 use ironfield_server_net::keys::Scope;
 use serde_json::{Value, json};
 use std::future::ready;
@@ -105,7 +105,7 @@ async fn take_a_seat(State(dev): Shared) -> Result<Json<Pass>, Error> {
     if dev.bot_matches.lock().unwrap().len() >= BOT_MATCHES_MAX {
         return Err(Error::overloaded("end some of the matches against bots first"));
     }
-    let mut free = dev.start_bot_match(&super::VISITOR).await.map_err(Error::unavailable)?;
+    let mut free = dev.start_bot_match(&VISITOR).await.map_err(Error::unavailable)?;
     Ok(Json(free.remove(0)))
 }
 

@@ -50,6 +50,10 @@ pub struct NodeArgs {
     /// Where to take browsers, over WebSocket
     #[arg(long, value_name = "ADDR", value_parser = address, help_heading = "Listening")]
     pub websocket: Option<SocketAddr>,
+    /// Where browsers also exchange turns and inputs over WebTransport, so that a lost packet delays nothing. It is
+    /// a UDP port, which may have the number of --websocket but not that of --udp
+    #[arg(long, value_name = "ADDR", value_parser = address, requires = "websocket", help_heading = "Listening")]
+    pub webtransport: Option<SocketAddr>,
     /// Where to take clients over unencrypted TCP: on loopback only, unless --plaintext is given
     // Off by default, since it lets anyone on the path read and forge turns. A full burst took
     // about 3 cores fewer than over TLS (journal/tls.md). Turn it on for tests on one machine.
@@ -122,12 +126,6 @@ pub struct NodeArgs {
     #[arg(long, value_parser = value_parser!(u64).range(..=50_000), help_heading = "Tuning")]
     pub upstream_batch_us: Option<u64>,
 
-    /// Let catching up compete with live turns, in order to measure what that costs
-    // Off by default, since a failure should cost only those whom it hit. Over TLS it brought
-    // reconnecting clients back 270 ms sooner, but delayed everyone else's commands from 144 to 240
-    // ms; over TCP it changed nothing. Turn it on only to measure (journal/burst.md).
-    #[arg(long, help_heading = "Testing")]
-    pub no_budgets: bool,
     /// Refuse no match or spectator for lack of room, in order to measure what a cell can carry
     // Off by default, since a cell must keep room to lose a machine. It lets a cell of three take at
     // least half as many matches again. Turn it on only to measure (journal/admission.md).

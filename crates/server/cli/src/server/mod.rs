@@ -88,7 +88,7 @@ fn start_log(format: LogFormat) -> WorkerGuard {
     let queue = NonBlockingBuilder::default().buffered_lines_limit(LOG_LINES_QUEUED_MAX);
     let (writer, guard) = queue.thread_name("logger").finish(std::io::stderr());
     let writer = (|| AuditWriter).with_filter(|line| line.target() == AUDIT_TARGET).or_else(writer);
-    // No level of the log switches the audit off, since no order is carried out without it.
+    // No level of the log switches the audit off, since no command is carried out without it.
     let audit = format!("{AUDIT_TARGET}=info");
     let chosen = std::env::var("IRONFIELD_LOG").ok();
     let filter = chosen.and_then(|levels| EnvFilter::try_new(format!("{levels},{audit}")).ok());
@@ -106,7 +106,7 @@ fn start_log(format: LogFormat) -> WorkerGuard {
 async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    tracing::info!(build = crate::BUILD, newest_format = %args.format_max(), "starting");
+    tracing::info!(build = crate::version::BUILD, newest_format = %args.format_max(), "starting");
     let (me, etcd) = (args.describe(host_args)?, args.etcd()?);
     let keys =
         Keys::open(&args.keys).context("cannot read the keys (`ironfield keys new` makes them)")?;
@@ -155,7 +155,7 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     let format_in_use = membership.versions().in_use();
     let (tls, edge_too) = (!args.plaintext, edge.clone());
     let config = ironfield_server_api::Config {
-        build: crate::BUILD,
+        build: crate::version::BUILD,
         listener,
         tls,
         keys,
@@ -249,8 +249,7 @@ fn start_host(
         Location { archive: &place, cell: node.cell, host: node.id, scratch: data.clone() };
     let store = Store::open(location, faults.clone());
     let store = store.with_context(|| format!("cannot use the archive {place}"))?;
-    let (cluster, reserve_bytes) =
-        (keys.cluster()?.to_string(), host.tuning(node).disk_reserve_bytes);
+    let (cluster, reserve_bytes) = (keys.cluster()?.to_string(), host.tuning().disk_reserve_bytes);
     let home = Home { cluster, data: data.clone(), reserve_bytes };
     let archive = Arc::new(Archive::new(store, home, host.retention_days));
     let listener = listen("peer-address", host.peer_address)?;
@@ -264,7 +263,7 @@ fn start_host(
         membership: membership.clone(),
         keys: (!node.plaintext).then(|| keys.clone()),
         faults: faults.clone(),
-        tuning: host.tuning(node),
+        tuning: host.tuning(),
     };
     let (rooms_max, replace_after) = (config.replica.rooms_max, config.replica.replace_after);
     let (jobs, archive_jobs) = tokio::sync::mpsc::channel(ARCHIVE_QUEUE);
@@ -272,8 +271,8 @@ fn start_host(
     // A job that cannot be sent is dropped, which reports it as failed.
     let core = ironfield_server_host::start(
         config,
-        |is_old| archive.doubt_folder(is_old),
-        move |hosts, is_old| checked.note_disk_checked(hosts, is_old),
+        |is_old| archive.custody.doubt_folder(is_old),
+        move |hosts, is_old| checked.custody.note_disk_checked(hosts, is_old),
         move |job| drop(jobs.blocking_send(job)),
     )?;
     Ok(HostConfig { core, rooms_max, replace_after, archive, archive_jobs })
@@ -297,7 +296,9 @@ fn start_edge(
             tls: node.tls,
             websocket: node.websocket,
             udp: node.udp,
+            webtransport: node.webtransport,
         },
+        advertised_webtransport: node.advertised_webtransport()?,
         plaintext: node.plaintext,
         tuning: node.edge_tuning(),
     };
@@ -306,12 +307,12 @@ fn start_edge(
 
 #[test]
 fn tasks_that_other_threads_wake_do_not_wait_behind_a_crowd_of_local_ones() {
-    let (order, done) = std::sync::mpsc::channel();
+    let (finished, done) = std::sync::mpsc::channel();
     let runtime = runtime().unwrap();
     runtime.block_on(async {
         let spawn = |is_remote: bool| {
-            let order = order.clone();
-            runtime.spawn(async move { order.send(is_remote).unwrap() })
+            let finished = finished.clone();
+            runtime.spawn(async move { finished.send(is_remote).unwrap() })
         };
         let crowd: Vec<_> = (0..1000).map(|_| spawn(false)).collect();
         std::thread::scope(|scope| drop(scope.spawn(|| (0..100).for_each(|_| drop(spawn(true))))));

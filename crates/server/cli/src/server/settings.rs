@@ -49,6 +49,20 @@ impl NodeArgs {
         })
     }
 
+    /// The `host:port` that browsers are told to dial for WebTransport.
+    pub fn advertised_webtransport(&self) -> Result<Option<String>> {
+        let Some(bound) = self.webtransport else { return Ok(None) };
+        let address = self.advertised.address(Listener::WebTransport, bound)?;
+        if let Some(udp) = self.udp {
+            ensure!(udp != bound, "--udp and --webtransport each need a UDP port of their own");
+            ensure!(
+                self.advertised.address(Listener::Udp, udp)? != address,
+                "{address} can lead to only one of --udp and --webtransport; use --advertise-webtransport"
+            );
+        }
+        Ok(Some(address))
+    }
+
     fn check(&self, host: Option<&ReplicaArgs>) -> Result<()> {
         if let Some(tcp) = self.tcp.filter(|tcp| !tcp.ip().is_loopback() && !self.plaintext) {
             bail!(
@@ -57,6 +71,7 @@ impl NodeArgs {
         }
         let [tcp, tls, websocket] = [self.tcp, self.tls, self.websocket].map(|it| it.is_some());
         self.advertised.check_port_is_not_shared(tcp, tls, websocket)?;
+        self.advertised_webtransport()?;
         let takes_clients = self.tcp.or(self.tls).or(self.websocket).or(self.udp).is_some();
         ensure!(
             host.is_some() || takes_clients,
@@ -151,7 +166,6 @@ impl NodeArgs {
         set(&mut tuning.udp_sender, self.udp_sender);
         set(&mut tuning.connections_max, self.connections_max.map(|count| count as usize));
         set(&mut tuning.memory_bytes, self.edge_memory_mib.map(|mib| (mib as usize) << 20));
-        tuning.budgets = !self.no_budgets;
         tuning
     }
 }
@@ -179,11 +193,10 @@ impl ReplicaArgs {
         config
     }
 
-    pub fn tuning(&self, node: &NodeArgs) -> ironfield_server_host::Tuning {
+    pub fn tuning(&self) -> ironfield_server_host::Tuning {
         let mut tuning = ironfield_server_host::Tuning::default();
         set(&mut tuning.sync_batch, self.sync_batch_us.map(Duration::from_micros));
         set(&mut tuning.disk_reserve_bytes, self.disk_reserve_mib.map(|mib| u64::from(mib) << 20));
-        tuning.budgets = !node.no_budgets;
         tuning
     }
 

@@ -92,7 +92,7 @@ fn a_copy_of_the_bucket_behind_another_endpoint_is_not_the_archive() {
     lab.await_problem(1, "Host 3 cannot show");
     assert_nothing_is_denied(&lab, 3, id);
     assert!(text(&lab.run(1, "admin accept-archive")).contains("different archives"));
-    // Another way to the same bucket needs no order.
+    // Another way to the same bucket needs no command.
     restart_at(&mut lab, 3, format!("http://{alias}"));
     lab.await_members(1, 3);
 

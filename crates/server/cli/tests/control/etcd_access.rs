@@ -1,4 +1,4 @@
-//! The ways in which an etcd admits its clients, and what it keeps of nodes that have left.
+//! The ways in which an etcd accepts its clients, and what it keeps of nodes that have left.
 
 use crate::lab::{Lab, tool, until};
 use base64::Engine;

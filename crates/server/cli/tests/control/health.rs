@@ -1,4 +1,4 @@
-//! What `ironfield admin` tells an operator: whether the cell is safe, and what an order did.
+//! What `ironfield admin` tells an operator: whether the cell is safe, and what a command did.
 
 use crate::lab::{Lab, text, until};
 use ironfield_loadtest::cluster::disk;

@@ -150,10 +150,10 @@ fn two_inits_at_once_found_one_cell() {
     let init = |api: crate::openapi::Api| api.call("POST /v1/cluster/init").status;
     let apis = [1, 2].map(|id| lab.api(id));
     lab.switch(1, "isolate_peers on");
-    let orders = apis.map(|api| std::thread::spawn(move || init(api)));
+    let commands = apis.map(|api| std::thread::spawn(move || init(api)));
     std::thread::sleep(std::time::Duration::from_millis(200));
     lab.switch(1, "isolate_peers off");
-    assert_ne!(orders.map(|order| order.join().unwrap()), [200, 200]);
+    assert_ne!(commands.map(|command| command.join().unwrap()), [200, 200]);
     lab.start(3);
     lab.await_members(3, 3);
 }

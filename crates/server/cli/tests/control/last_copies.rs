@@ -21,7 +21,7 @@ fn lose_one_holder_and_unmount_the_other() -> (Lab, MatchId) {
     wipe(&mut lab, 3);
     rename(folder(&lab, 2), lab.path("volume")).unwrap();
     [1, 2].into_iter().for_each(|host| lab.start(host));
-    // The first order may reach only one of them.
+    // The first command may reach only one of them.
     until("the loss is accepted", || {
         text(&lab.run(1, "admin accept-loss 3")).contains("already accepted").then_some(())
     });
@@ -104,7 +104,7 @@ fn a_folder_that_was_copied_after_a_loss_is_filled_again_without_an_order() {
 }
 
 /// Starts a host that has been wiped. The feed must not end until an operator has accepted that.
-fn assert_its_loss_takes_an_order(mut lab: Lab, host: u32, other: u32) {
+fn assert_its_loss_takes_a_command(mut lab: Lab, host: u32, other: u32) {
     lab.start(host);
     // Beside another folder that has no mark, it would wait in any case.
     until("the other folder is filled", || {
@@ -127,7 +127,7 @@ fn the_loss_of_the_one_holder_that_was_left_takes_an_order_of_its_own() {
     let (mut lab, _) = lose_one_holder_and_unmount_the_other();
     remove_host_3(&mut lab);
     wipe(&mut lab, 2);
-    assert_its_loss_takes_an_order(lab, 2, 4);
+    assert_its_loss_takes_a_command(lab, 2, 4);
 }
 
 #[test]
@@ -148,7 +148,7 @@ fn the_one_folder_that_an_archive_was_moved_into_is_missed_until_it_has_been_cop
     follow(&lab.api(1), &mut String::new(), result_of(id));
     wipe(&mut lab, 3);
     assert_eq!(catch_up(&lab, String::new()), None, "host 3 is silent");
-    assert_its_loss_takes_an_order(lab, 3, 2);
+    assert_its_loss_takes_a_command(lab, 3, 2);
 }
 
 #[test]
@@ -165,12 +165,12 @@ fn the_one_folder_of_a_move_is_missed_though_its_host_never_heard_of_the_order()
     (1..=3).for_each(|host| restart(&mut lab, host, None));
     until("it is accepted", || lab.run(1, "admin accept-archive").status.success().then_some(()));
     wipe(&mut lab, 3);
-    assert_its_loss_takes_an_order(lab, 3, 2);
+    assert_its_loss_takes_a_command(lab, 3, 2);
 }
 
 fn accept_loss(lab: &Lab, host: u32) {
-    let order = format!("admin accept-loss {host}");
-    until("it is lost", || text(&lab.run(1, &order)).contains("already accepted").then_some(()));
+    let command = format!("admin accept-loss {host}");
+    until("it is lost", || text(&lab.run(1, &command)).contains("already accepted").then_some(()));
 }
 
 #[test]
@@ -216,7 +216,7 @@ fn a_host_that_returns_from_its_loss_beside_a_rebooted_one_is_missed_if_it_is_wi
     wipe(&mut lab, 3);
     [2, 3].into_iter().for_each(|host| lab.start(host));
     until("host 3 has judged its folder", || {
-        assert!(!folder(&lab, 3).join("cells").exists(), "it is filled with no order");
+        assert!(!folder(&lab, 3).join("cells").exists(), "it is filled with no command");
         let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
         cell.problems.iter().any(|it| it.contains("Host 3 has lost its archive")).then_some(())
     });
@@ -240,25 +240,25 @@ fn a_host_that_has_just_started_waits_to_be_heard_before_it_serves_a_replay() {
 fn an_accept_loss_that_is_cut_short_and_repeated_covers_the_hosts_folder() {
     let mut lab = Lab::new(false).with_cell(HASTY);
     wipe(&mut lab, 3);
-    // Host 2 runs, but the order cannot reach it.
+    // Host 2 runs, but the command cannot reach it.
     lab.kill(2);
     let (known, hidden) = (lab.server(2).api.to_string(), lab.ports.claim().unwrap());
     let arguments = lab.server(2).arguments.clone();
     *lab.server(2).arguments.iter_mut().find(|it| **it == known).unwrap() = hidden.to_string();
     lab.server(2).arguments.push(format!("--advertise-api={known}"));
     lab.start(2);
-    let order_says = |lab: &Lab, words: &str| {
+    let command_says = |lab: &Lab, words: &str| {
         until(words, || text(&lab.run(1, "admin accept-loss 3")).contains(words).then_some(()));
     };
     until("host 1 hears it", || {
         let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
         cell.groups.iter().all(|group| group.leader.is_some()).then_some(())
     });
-    order_says(&lab, "did not get the order");
+    command_says(&lab, "did not get the order");
     lab.kill(2);
     lab.server(2).arguments = arguments;
     lab.start(2);
-    order_says(&lab, "already accepted");
+    command_says(&lab, "already accepted");
     // Only a host whose loss is accepted is filled without waiting for one that is given up.
     lab.run_ok(1, "admin give-up 2");
     lab.kill(2);
@@ -340,7 +340,7 @@ fn orders_about_a_host_that_was_lost_before_a_move_do_not_cover_the_one_folder_o
     lab.run(1, "admin accept-loss 4");
     until("it is removed", || lab.run(1, "admin remove 4").status.success().then_some(()));
     lab.kill(3);
-    assert_its_loss_takes_an_order(lab, 3, 2);
+    assert_its_loss_takes_a_command(lab, 3, 2);
 }
 
 fn restore_one_holder_from_a_backup() -> (Lab, MatchId) {

@@ -112,7 +112,7 @@ fn a_late_order_to_close_or_reopen_a_cell_undoes_no_later_one() {
     [11, 12, 13, 21, 22, 23].into_iter().for_each(|id| await_cells(&lab, id, 2));
     let (api, close, reopen) = (lab.api(11), "POST /v1/cells/2/close", "DELETE /v1/cells/2/close");
 
-    // The later order finds nothing to change, and must prevail all the same.
+    // The later command finds nothing to change, and must prevail all the same.
     hold_up(&network, CLOSE_CELL, &api, close);
     until("it is answered", || (api.call(reopen).status == 409).then_some(()));
     assert!(is_refused_late(&network, "has changed since"), "the cell was closed");
@@ -144,7 +144,7 @@ fn a_late_accept_archive_gives_up_nothing_that_went_missing_after_it() {
     assert_eq!(catch_up(&lab, String::new()), None);
     assert!(is_refused_late(&network, "nothing is known") && !first.exists(), "a result is gone");
 
-    // The volume is unmounted twice, and the order is for the first time.
+    // The volume is unmounted twice, and the command is for the first time.
     let (mounted, away) = (lab.path("shared/cells"), lab.path("away"));
     let unmount = || {
         std::fs::rename(&mounted, &away).unwrap();

@@ -110,14 +110,24 @@ fn a_bucket_that_is_emptied_slowly_does_not_pass_for_one_with_a_lifecycle_rule()
     assert_eq!(lab.api(1).call(&format!("GET /v1/matches/{id}/replay")).status, 503);
     lab.run_ok(2, "admin accept-archive");
     let after = archive_a_match(&lab, "after");
-    // If one host announced both, its new batch names the lost one. Accepting a move accepts no such gap.
-    if bucket.keys("feed/").iter().any(|it| it.ends_with("/1.json")) {
-        until("the gap is accepted", || {
-            assert_eq!(catch_up(&lab, String::new()), None);
-            lab.run(2, "admin accept-archive").status.success().then_some(())
-        });
-    }
     follow(&lab.api(2), &mut String::new(), result_of(after));
+    until("the feed has an end", || catch_up(&lab, String::new()));
+}
+
+#[test]
+fn a_bucket_that_is_emptied_slowly_denies_no_replay_though_every_host_restarts_meanwhile() {
+    let (mut lab, bucket) = cell_on_seaweed("");
+    let id = archive_a_match(&lab, "before");
+    bucket.delete("cells/");
+    until("the mark is put back", || bucket.keys("cells/0/mark").pop());
+    for host in 1..=3 {
+        lab.kill(host);
+        lab.start(host);
+        lab.await_members(host, 3);
+    }
+    ["feed/", "index/", "replays/"].into_iter().for_each(|it| bucket.delete(it));
+    assert_eq!(lab.api(1).call(&format!("GET /v1/matches/{id}/replay")).status, 503);
+    (1..=3).for_each(|it| lab.await_problem(1, &format!("Host {it} does not find the cell's")));
 }
 
 #[test]

@@ -48,7 +48,7 @@ fn an_earlier_copy_of_the_shared_folder_is_not_the_archive() {
     until("host 1 is ready", || lab.api(1).try_get::<serde_json::Value>("/v1/matches"));
     assert_nothing_is_denied(&lab, 1, id);
 
-    // A copy that is made while they are stopped needs no order.
+    // A copy that is made while they are stopped needs no command.
     (1..=3).for_each(|host| lab.kill(host));
     disk::copy(&lab.path("shared"), &lab.path("whole")).unwrap();
     (1..=3).for_each(|host| restart(&mut lab, host, Some("whole")));

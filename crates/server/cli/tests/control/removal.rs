@@ -25,10 +25,20 @@ pub fn give_up(lab: &Lab, hosts: &[u32]) {
 
 #[track_caller]
 pub fn await_refusal(lab: &Lab, host: u32, words: &str) {
+    await_any_refusal(lab, host, &[words]);
+}
+
+#[track_caller]
+fn await_any_refusal(lab: &Lab, host: u32, words: &[&str]) {
+    let mut last = None;
     until(&format!("the refusal says {words:?}"), || {
         let output = lab.run(4, &format!("admin remove {host}"));
         assert!(!output.status.success(), "host {host} was removed");
-        text(&output).contains(words).then_some(())
+        let refusal = text(&output);
+        if last.replace(refusal.clone()).as_ref() != Some(&refusal) {
+            eprintln!("refused: {refusal}");
+        }
+        words.iter().any(|it| refusal.contains(it)).then_some(())
     });
 }
 
@@ -132,5 +142,6 @@ fn a_host_is_not_removed_while_the_other_hosts_of_its_groups_are_blank() {
     lab.await_problem(4, "accept-damage");
     await_checks_of_copies(&lab, 3);
     lab.kill(3);
-    await_refusal(&lab, 3, "host 3 may");
+    // If host 3 still led a group when a blank host started, that one knows its members.
+    await_any_refusal(&lab, 3, &["host 3 may", "still count on host 3"]);
 }

@@ -135,7 +135,7 @@ fn an_heir_that_has_changed_since_the_cell_was_closed_is_refused() {
     lab.kill(13);
     lab.server(13).arguments.push("--retention-days=30".into());
     lab.start(13);
-    until("the order is refused for the retention", || {
+    until("the command is refused for the retention", || {
         let output = lab.run(11, "admin retire-cell 2");
         assert!(!output.status.success(), "the cell was retired");
         text(&output).contains("less long").then_some(())
@@ -179,7 +179,7 @@ fn a_cell_is_not_closed_while_a_group_may_be_gone_without_a_trace() {
         std::fs::remove_dir_all(lab.path(&format!("data-{id}/wal"))).unwrap();
         lab.start(id);
     }
-    until("it asks for the order", || {
+    until("it asks for the command", || {
         lab.run(21, "admin init");
         let output = lab.run(11, "admin close-cell 2");
         assert!(!output.status.success(), "it has closed");

@@ -125,6 +125,22 @@ fn a_search_is_incomplete_while_a_groups_hosts_are_silent_or_have_forgotten_it()
 }
 
 #[test]
+#[should_panic(expected = "it missed the match")]
+fn a_search_stays_incomplete_once_the_cell_has_settled_without_any_disk_of_a_match() {
+    let mut lab = cell_with_spares(Lab::new(false), "");
+    let id = lab.api(1).create_running("k");
+    (1..=3).for_each(|host| wipe(&mut lab, host));
+    (1..=3).for_each(|host| lab.start(host));
+    until("the cell has settled", || {
+        // The key group may have gone with those disks.
+        lab.run(4, "admin init");
+        lab.run(4, "admin health").status.success().then_some(())
+    });
+    assert_eq!(lab.api(4).call(&format!("GET /v1/matches/{id}")).status, 503);
+    assert_is_never_denied(&lab.api(4), "over=false");
+}
+
+#[test]
 fn a_search_is_incomplete_until_a_match_that_was_cut_off_is_archived() {
     let mut lab = Lab::new(false);
     let address = plan_s3(&mut lab);

@@ -1,4 +1,4 @@
-//! No API key can use up what another needs, and no order is carried out without its audit line.
+//! No API key can use up what another needs, and no command is carried out without its audit line.
 
 use crate::lab::{BINARY, Lab, until};
 use crate::scopes::client;

@@ -94,7 +94,7 @@ fn new_hosts_get_no_result_that_two_absent_hosts_would_never_look_for() {
     assert_eq!(lab.api(3).post("/v1/matches", serde_json::json!({})).status, 503);
 
     lab.start(2);
-    until("the new hosts are admitted", || {
+    until("the new hosts are enrolled", || {
         let cell: Cluster = lab.api(3).try_get("/v1/cluster")?;
         let is_waiting = cell.problems.iter().any(|it| it.contains("is new, and takes no match"));
         (!is_waiting).then_some(())

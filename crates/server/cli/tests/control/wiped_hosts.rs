@@ -149,7 +149,7 @@ fn an_unmounted_folder_waits_though_another_hosts_loss_is_accepted() {
     [2, 3].into_iter().for_each(|host| lab.kill(host));
     std::fs::rename(folder(&lab, 2), lab.path("volume")).unwrap();
     [1, 2].into_iter().for_each(|host| lab.start(host));
-    // The first order may reach only one of them.
+    // The first command may reach only one of them.
     until("the loss is accepted", || {
         text(&lab.run(1, "admin accept-loss 3")).contains("already accepted").then_some(())
     });

@@ -160,7 +160,7 @@ fn a_frozen_witness_records_its_stall_and_its_peer_the_silence() {
     let free = [(); 2].map(|()| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
     let addresses = free.map(|socket| socket.local_addr().unwrap());
     let folder = |machine: usize| dir.path().join(machine.to_string());
-    let mut witnesses = [0, 1].map(|machine| {
+    let mut monitors = [0, 1].map(|machine| {
         let (own, peer) =
             (addresses[machine], format!("{}@{}", 1 - machine, addresses[1 - machine]));
         let arguments = format!("witness --machine {machine} --listen {own} --peer {peer}");
@@ -173,7 +173,7 @@ fn a_frozen_witness_records_its_stall_and_its_peer_the_silence() {
             log.is_ok_and(|log| log.contains(start))
         })
     };
-    let pid = witnesses[1].id().to_string();
+    let pid = monitors[1].id().to_string();
     let signal = |name| {
         Command::new("sh").args(["-c", &format!("kill {name} {pid}")]).status().unwrap().success()
     };
@@ -184,8 +184,8 @@ fn a_frozen_witness_records_its_stall_and_its_peer_the_silence() {
         comes(1, "stall "),
         comes(1, "cpu "),
     ];
-    for witness in &mut witnesses {
-        witness.kill().and_then(|()| witness.wait()).unwrap();
+    for monitor in &mut monitors {
+        monitor.kill().and_then(|()| monitor.wait()).unwrap();
     }
     assert_eq!(seen, [true; 5]);
 }

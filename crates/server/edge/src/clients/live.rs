@@ -1,12 +1,12 @@
 //! The short path between players' sockets and the edge, which nearly all of a live match takes. Over UDP
 //! it does not touch a client's slot.
 
-use super::{Client, Clients, Slot};
+use super::slot::{Client, Slot};
 use crate::client_stream::ClientStream;
 use crate::datagrams::Sink;
 use crate::transport::Transport;
 use ironfield_core_edge::{ConnId, Edge, SeatWrite, Upcoming};
-use ironfield_prefetch::{self as prefetch, Depth};
+use ironfield_prefetch::Depth;
 use ironfield_protocol::Time;
 use ironfield_transport_udp::Handle;
 use std::num::NonZeroU32;
@@ -15,9 +15,9 @@ use std::ops::Range;
 #[derive(Default)]
 pub struct Live {
     /// For each UDP client, one more than its handle. The table is small enough to stay in the cache.
-    handles: Vec<Option<NonZeroU32>>,
-    writes: Vec<SeatWrite>,
-    datagram_writes: Vec<(Handle, Range<usize>)>,
+    pub(super) handles: Vec<Option<NonZeroU32>>,
+    pub(super) writes: Vec<SeatWrite>,
+    pub(super) datagram_writes: Vec<(Handle, Range<usize>)>,
 }
 
 impl Live {
@@ -52,37 +52,5 @@ impl Sink for Intake<'_> {
 
     fn offer(&mut self, owner: ConnId, bytes: &[u8]) -> bool {
         self.edge.offer(self.now, owner, bytes)
-    }
-}
-
-impl Clients {
-    /// Performs a [`Task::WriteEach`](ironfield_core_edge::Task::WriteEach).
-    pub fn write_each(&mut self, now: Time, out: &[u8], edge: &mut Edge) {
-        let Live { handles, writes, datagram_writes } = &mut self.live;
-        let mut writes = std::mem::take(writes);
-        edge.take_seat_writes(&mut writes);
-        if let Some(udp) = &mut self.scratch.udp {
-            datagram_writes.clear();
-            writes.retain(|write| {
-                let Some(handle) = handles[write.conn.0] else { return true };
-                datagram_writes.push((Handle(handle.get() as usize - 1), write.bytes.clone()));
-                false
-            });
-            let each = datagram_writes.iter().map(|(handle, bytes)| (*handle, &out[bytes.clone()]));
-            let mut left_over = Vec::new();
-            udp.send_each(now, each, |handle, rest| left_over.push((handle, rest)));
-            for (id, rest) in Vec::from_iter(left_over.iter().map(|it| (udp.owner(it.0), it.1))) {
-                self.write(now, id, rest, false, edge);
-            }
-        }
-        for group in writes.chunks(prefetch::GROUP) {
-            prefetch::group(group.iter(), |it, depth| {
-                self.prefetch(Upcoming::Write(it.conn), depth)
-            });
-            for write in group {
-                self.write(now, write.conn, &out[write.bytes.clone()], false, edge);
-            }
-        }
-        self.live.writes = writes;
     }
 }

@@ -26,12 +26,6 @@ pub struct Budget {
 }
 
 impl Class {
-    /// Removes this class's limits unless `budgets` is set. That is only for measuring what they
-    /// are worth.
-    pub fn unless_off(self, budgets: bool) -> Class {
-        if budgets { self } else { Class { nice: 0, bytes_per_second: None, ..self } }
-    }
-
     /// Starts the thread of this class.
     pub fn spawn(self, work: impl FnOnce(Budget) + Send + 'static) -> io::Result<JoinHandle<()>> {
         thread::Builder::new().name(self.name.into()).spawn(move || {

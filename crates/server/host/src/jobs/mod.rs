@@ -20,13 +20,11 @@ use budget::Class;
 use bytes::Bytes;
 use crossbeam_channel::Sender;
 use fair_queue::FairQueue;
-use ironfield_core_host::{
-    Done, InArchive, Job, Recording, Refusal, SegmentId, SegmentNumber, SnapshotTask,
-};
+use ironfield_core_host::{Done, InArchive, Job, Recording, Refusal, SnapshotTask};
 use ironfield_protocol::MatchId;
 use ironfield_protocol::upstream::Urgency;
-use ironfield_server_storage::segment::{self, Segments};
-use reader::Reader;
+use ironfield_server_storage::segment::Segments;
+use reader::{Reader, Task};
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -61,8 +59,6 @@ const DOWNLOADS: Class = class("downloads", 12, Some(32));
 const REPAIR: Class = class("repair", 10, Some(32));
 const SCRUB: Class = class("scrub", 19, Some(16));
 
-type Task = Box<dyn FnOnce(&mut Reader) + Send>;
-
 /// The queues of the job threads, which end when this is dropped. The queues are unbounded, because
 /// the core limits its jobs and the handle limits downloads.
 pub struct Jobs {
@@ -95,19 +91,12 @@ impl Jobs {
         mailbox: &Mailbox,
         archiver: Archiver,
     ) -> io::Result<(Jobs, JoinHandle<()>)> {
-        let class = |class: Class| class.unless_off(tuning.budgets);
         let watch = Watch::default();
         let reader = |of| {
-            reader::spawn(
-                class(of),
-                segments.clone(),
-                scratch.into(),
-                mailbox.clone(),
-                watch.clone(),
-            )
+            reader::spawn(of, segments.clone(), scratch.into(), mailbox.clone(), watch.clone())
         };
         let (writer, thread) =
-            writer::spawn(class(WRITER), segments.clone(), mailbox.clone(), watch.clone())?;
+            writer::spawn(WRITER, segments.clone(), mailbox.clone(), watch.clone())?;
         let scrubbed = Scrubbed::default();
         let jobs = Jobs {
             players: reader(PLAYERS)?,
@@ -251,15 +240,4 @@ fn answer(queue: &Sender<Task>, task: impl FnOnce(&mut Reader) -> Done + Send + 
         let done = task(reader);
         reader.mailbox.post(Message::Done(done));
     });
-}
-
-/// Converts the core's name for a segment into the storage crate's. The core does not depend on
-/// that crate, so each has its own type.
-fn on_disk(SegmentId { group, number }: SegmentId) -> segment::SegmentId {
-    segment::SegmentId { group, term: number.term, count: number.count }
-}
-
-/// Converts the storage crate's name for a segment into the core's.
-pub fn in_core(segment::SegmentId { group, term, count }: segment::SegmentId) -> SegmentId {
-    SegmentId { group, number: SegmentNumber { term, count } }
 }

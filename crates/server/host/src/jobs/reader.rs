@@ -2,8 +2,8 @@
 
 use super::budget::{Budget, Class};
 use super::watch::Watch;
-use super::{Task, on_disk};
 use crate::mailbox::{Mailbox, Message};
+use crate::segment_ids::on_disk;
 use crossbeam_channel::Sender;
 use ironfield_core_host::{
     Block, LateReportsError, LateReportsJob, ScanResult, SegmentFile, SegmentId, SegmentNumber,
@@ -138,6 +138,8 @@ impl Reader {
         Some(SegmentFile { is_damaged: segment::verify(on_disk(id), &bytes).is_err(), bytes })
     }
 }
+
+pub(super) type Task = Box<dyn FnOnce(&mut Reader) + Send>;
 
 #[cfg(test)]
 mod tests {

@@ -2,9 +2,9 @@
 //! and not found on the day that this copy is the last.
 
 use super::budget::Class;
-use super::in_core;
 use super::watch::Watch;
 use crate::mailbox::{Mailbox, Message};
+use crate::segment_ids::in_core;
 use crossbeam_channel::{RecvTimeoutError, Sender, TryRecvError};
 use ironfield_server_storage::segment::{SegmentError, Segments};
 use std::io;

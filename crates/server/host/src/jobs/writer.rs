@@ -4,9 +4,9 @@
 //! since on a full disk a deletion is the way out.
 
 use super::budget::Class;
-use super::on_disk;
 use super::watch::Watch;
 use crate::mailbox::{Alarm, DiskError, Mailbox, Message};
+use crate::segment_ids::on_disk;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use ironfield_core_host::{Block, Done, SegmentId};
 use ironfield_protocol::MatchId;

@@ -1,7 +1,7 @@
 use super::*;
 use crate::gossip::{Gossip, GossipReply};
 use crate::{Load, Status};
-use ironfield_protocol::{Identity, NodeInfo};
+use ironfield_protocol::{Identity, NodeId, NodeInfo};
 
 fn host(id: u32, place: &str) -> Membership {
     let (api, peer_address) = (Some(place.into()), Some(place.into()));
@@ -14,12 +14,12 @@ fn founded(id: u32, place: &str) -> Membership {
     host
 }
 
-/// Both ends of one call, which succeeds if each admits the other.
+/// Both ends of one call, which succeeds if each accepts the other.
 fn call(from: &Membership, to: &Membership) -> bool {
     let meant = from.view().identity_of(to.me().cell, Some(to.me().id));
-    let verdict = to.admit_caller(from.view().me(), meant);
+    let verdict = to.vet_caller(from.view().me(), meant);
     verdict.inspect_err(|rejection| from.on_rejected(rejection)).is_ok()
-        && from.admit_callee(to.view().me(), meant).is_ok()
+        && from.vet_callee(to.view().me(), meant).is_ok()
 }
 
 /// A network on which `from` reaches only `reachable`. Other calls fail at once.

@@ -3,7 +3,8 @@
 //! Each scope has a file of its own, so that one can be rotated without disturbing the holders of
 //! the others. Only the operator's file is required, because older folders have no other.
 
-use super::{KeysError, Secret, at, read_secrets};
+use super::KeysError;
+use super::files::{Secret, at, read_secrets};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::path::Path;

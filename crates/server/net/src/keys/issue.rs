@@ -1,12 +1,19 @@
 //! Makes keys, and rotates them in three steps so that no server is ever shown a key that it does
 //! not know.
 
-use super::*;
-use ironfield_transport_tls::trust::AUTHORITY_NAME;
+use super::files::{
+    AUTHORITY_FILE, AUTHORITY_KEY_FILE, CLUSTER_FILE, DATAGRAM_FILE, NODE_FILE, OLD_LABEL,
+    PUBLIC_AUTHORITY_FILE, Ring, Secret, TICKET_FILE, at, read, read_ring, read_secrets,
+};
+use super::pem_files::{self, block};
+use super::{KeysError, Scope, TRUST_FILE};
+use ironfield_protocol::ClusterId;
+use ironfield_transport_tls::trust::{AUTHORITY_NAME, NODE_NAME};
 use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa};
 use rcgen::{Issuer, KeyPair, KeyUsagePurpose};
 use rustls::pki_types::ServerName;
 use std::io::Write;
+use std::path::Path;
 
 const NAMES_TAG: &str = "IRONFIELD NODE NAMES";
 const SECOND_IS_OLD_TAG: &str = "IRONFIELD SECOND KEY IS OLD";
@@ -58,13 +65,6 @@ impl std::str::FromStr for RotationStep {
             _ => Err("expected add, use or retire".into()),
         }
     }
-}
-
-/// The accepted keys of one kind, of which the first is in use. There are two during a rotation.
-pub(super) struct Ring<K> {
-    pub keys: Vec<K>,
-    /// Whether the second key is the old one, as it is between `use` and `retire`.
-    pub is_second_old: bool,
 }
 
 impl<K> Ring<K> {
@@ -184,11 +184,6 @@ pub(super) fn trust_pem(dir: &Path) -> Result<String, KeysError> {
     Ok(pem_files::certificates(&dir.join(AUTHORITY_FILE))?
         + &operators
         + &block(ironfield_transport_tls::trust::DATAGRAM_KEY_TAG, &public))
-}
-
-pub(super) fn block(tag: &str, bytes: &[u8]) -> String {
-    let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
-    pem::encode_config(&pem::Pem::new(tag, bytes), config)
 }
 
 fn new_secret() -> Result<Secret, String> {

@@ -15,7 +15,9 @@
 
 mod api_keys;
 mod certificate_choice;
+mod files;
 mod issue;
+mod loaded;
 mod node_certificate;
 pub mod pem_files;
 mod resumption;
@@ -23,18 +25,19 @@ mod summary;
 mod tls;
 
 pub use api_keys::{KeyName, Scope};
+pub use files::{KeysError, TRUST_FILE};
+pub use ironfield_server_membership::KeysSummary;
 pub use ironfield_transport_tls::trust::Trust;
 pub use issue::{Kind, RotationStep, add_names, rotate};
 pub use node_certificate::NodeCertificate;
 pub(crate) use node_certificate::Proof;
-pub use summary::KeysSummary;
 
 use crate::lock;
-use api_keys::ApiKeys;
+use files::{CLUSTER_FILE, at, read};
 use ironfield_protocol::ClusterId;
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_transport_tls::trust::NODE_NAME;
-use issue::Ring;
+use loaded::{Loaded, fingerprint};
 use node_certificate::NodeCredentials;
 use rustls::{ClientConfig, ServerConfig};
 use std::net::IpAddr;
@@ -43,60 +46,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-pub const TRUST_FILE: &str = "trust.pem";
-const CLUSTER_FILE: &str = "cluster.id";
-const AUTHORITY_FILE: &str = "authority.pem";
-const AUTHORITY_KEY_FILE: &str = "authority.key";
-const NODE_FILE: &str = "node.pem";
-const TICKET_FILE: &str = "ticket.keys";
-const DATAGRAM_FILE: &str = "datagram.keys";
-const PUBLIC_FILE: &str = "public.pem";
-const PUBLIC_KEY_FILE: &str = "public.key";
-const PUBLIC_AUTHORITY_FILE: &str = "public-authority.pem";
-
-const PEER_KEY_CONTEXT: &str = "Ironfield 2027-01 key for HTTP between servers";
-const REGISTRY_KEY_CONTEXT: &str = "Ironfield 2027-01 key for records in etcd";
-
 const RELOAD_EVERY: Duration = Duration::from_secs(1);
-
-#[derive(Debug, thiserror::Error)]
-#[error("{}: {why}", path.display())]
-pub struct KeysError {
-    path: PathBuf,
-    why: String,
-}
-
-/// Returns a function for `map_err` that names `path` in the error.
-fn at<E: ToString>(path: &Path) -> impl Fn(E) -> KeysError {
-    move |why| KeysError { path: path.into(), why: why.to_string() }
-}
-
-fn read(path: &Path) -> Result<String, KeysError> {
-    crate::text::read(path).map_err(at(path))
-}
-
-type Secret = [u8; 32];
-
-/// Ends a file of secrets whose last key is about to be retired.
-const OLD_LABEL: &str = " old";
-
-fn read_secrets(path: &Path) -> Result<Vec<Secret>, KeysError> {
-    read_ring(path).map(|ring| ring.keys)
-}
-
-/// Reads a file of secrets, and fails if it has none.
-fn read_ring(path: &Path) -> Result<Ring<Secret>, KeysError> {
-    let text = read(path)?;
-    let unlabelled = text.trim_end().strip_suffix(OLD_LABEL);
-    let parse = |line| {
-        let mut secret = [0; 32];
-        hex::decode_to_slice(line, &mut secret).map(|()| secret)
-    };
-    match unlabelled.unwrap_or(&text).split_whitespace().map(parse).collect::<Result<Vec<_>, _>>() {
-        Ok(keys) if !keys.is_empty() => Ok(Ring { keys, is_second_old: unlabelled.is_some() }),
-        _ => Err(at(path)("expected lines of 64 hexadecimal digits")),
-    }
-}
 
 #[derive(Clone)]
 pub struct Keys(Arc<Shared>);
@@ -107,67 +57,6 @@ struct Shared {
     loaded: Mutex<Loaded>,
     /// Why the latest reload failed, if it did.
     failure: Mutex<Option<String>>,
-}
-
-struct Loaded {
-    fingerprint: blake3::Hash,
-    tickets: TicketKeys,
-    api: ApiKeys,
-    peer: Vec<Secret>,
-    registry: Vec<Secret>,
-    datagram: Vec<Secret>,
-    tls: tls::Configs,
-    trust: Trust,
-}
-
-impl Loaded {
-    fn read(dir: &Path) -> Result<Loaded, KeysError> {
-        // The fingerprint is taken first, so that a file that changes while it is being read is
-        // read again.
-        let fingerprint = fingerprint(dir);
-        warn_of_strangers(dir);
-        let tickets = read_secrets(&dir.join(TICKET_FILE))?;
-        let derived =
-            |context| tickets.iter().map(|key| blake3::derive_key(context, key)).collect();
-        Ok(Loaded {
-            fingerprint,
-            tickets: TicketKeys::new(tickets[0], tickets[1..].to_vec()),
-            api: ApiKeys::read(dir)?,
-            peer: derived(PEER_KEY_CONTEXT),
-            registry: derived(REGISTRY_KEY_CONTEXT),
-            datagram: read_secrets(&dir.join(DATAGRAM_FILE))?,
-            tls: tls::Configs::read(dir, &tickets)?,
-            trust: tls::trust(&issue::trust_pem(dir)?).map_err(at(&dir.join(TRUST_FILE)))?,
-        })
-    }
-}
-
-/// The files that a running process rereads.
-fn watched_files() -> impl Iterator<Item = &'static str> {
-    let cluster = [AUTHORITY_FILE, NODE_FILE, TICKET_FILE, DATAGRAM_FILE];
-    let public = [PUBLIC_FILE, PUBLIC_KEY_FILE, PUBLIC_AUTHORITY_FILE];
-    cluster.into_iter().chain(Scope::ALL.map(Scope::file)).chain(public)
-}
-
-/// A file such as `public.pem.txt` was meant to be read.
-fn warn_of_strangers(dir: &Path) {
-    for name in dir.read_dir().into_iter().flatten().flatten().map(|entry| entry.file_name()) {
-        let mut known = watched_files().chain([CLUSTER_FILE, TRUST_FILE, AUTHORITY_KEY_FILE]);
-        if !known.any(|file| name == file) && !name.as_encoded_bytes().starts_with(b".") {
-            tracing::warn!(
-                ?name,
-                "the keys folder has a file whose name is unknown, so it is not read"
-            );
-        }
-    }
-}
-
-fn fingerprint(dir: &Path) -> blake3::Hash {
-    let mut hasher = blake3::Hasher::new();
-    for file in watched_files() {
-        hasher.update(file.as_bytes()).update(&std::fs::read(dir.join(file)).unwrap_or_default());
-    }
-    hasher.finalize()
 }
 
 impl std::fmt::Debug for Keys {

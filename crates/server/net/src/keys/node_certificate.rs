@@ -7,11 +7,12 @@
 use crate::{clock, lock};
 use ring::signature::{ECDSA_P256_SHA256_ASN1, UnparsedPublicKey};
 use rustls::SignatureScheme;
-use rustls::pki_types::CertificateDer;
+use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 /// A server's certificate, as the other end of a connection was shown it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,7 +59,7 @@ impl NodeCredentials {
         if lock(&self.last_accepted).as_ref() == Some(theirs) {
             return true;
         }
-        let now = super::tls::certificate_time(clock::unix());
+        let now = certificate_time(clock::unix());
         let is_accepted = self.verifier.verify_client_cert(&theirs.0[..].into(), &[], now).is_ok();
         if is_accepted {
             *lock(&self.last_accepted) = Some(theirs.clone());
@@ -73,11 +74,21 @@ impl NodeCredentials {
     }
 }
 
-#[test]
-fn a_proof_is_good_only_for_its_own_session() {
-    let dir = tempfile::tempdir().unwrap();
-    let credentials = super::Keys::generate(dir.path(), &[]).unwrap().node_credentials();
-    let open = |binding| credentials.prove(b"this session").unwrap().open(binding);
-    assert!(credentials.accept(&open(b"this session").unwrap()));
-    assert_eq!(open(b"that session"), None);
+/// The time at which certificates are judged, when the clock says `now`. The cluster's own are valid
+/// from 1975. A machine with no clock battery starts in 1970, and must connect to learn the time.
+pub(super) fn certificate_time(now: Duration) -> UnixTime {
+    const YEAR_1976: Duration = Duration::from_secs(6 * 366 * 24 * 3600);
+    UnixTime::since_unix_epoch(now.max(YEAR_1976))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_proof_is_good_only_for_its_own_session() {
+        let dir = tempfile::tempdir().unwrap();
+        let credentials = crate::Keys::generate(dir.path(), &[]).unwrap().node_credentials();
+        let open = |binding| credentials.prove(b"this session").unwrap().open(binding);
+        assert!(credentials.accept(&open(b"this session").unwrap()));
+        assert_eq!(open(b"that session"), None);
+    }
 }

@@ -1,6 +1,7 @@
 //! Reads certificates and private keys, and skips no block without a word.
 
-use super::{KeysError, at, read};
+use super::KeysError;
+use super::files::{at, read};
 use ironfield_transport_tls::pem_file;
 use pem::Pem;
 use std::path::Path;
@@ -33,5 +34,10 @@ fn blocks_of(path: &Path, kind: &str) -> Result<String, KeysError> {
     if blocks.is_empty() {
         return Err(at(path)(format!("it has no {}", kind.to_lowercase())));
     }
-    Ok(blocks.iter().map(|it| super::issue::block(it.tag(), it.contents())).collect())
+    Ok(blocks.iter().map(|it| block(it.tag(), it.contents())).collect())
+}
+
+pub(super) fn block(tag: &str, bytes: &[u8]) -> String {
+    let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+    pem::encode_config(&pem::Pem::new(tag, bytes), config)
 }

@@ -6,7 +6,7 @@
 //! TLS resumes a session only under the name that it began with. So this works between edges that
 //! are dialled by address or by one name, and any other gets a full handshake.
 
-use super::Secret;
+use super::files::Secret;
 use crate::clock;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use rustls::server::ProducesTickets;

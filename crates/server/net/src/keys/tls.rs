@@ -1,11 +1,13 @@
 //! Turns the keys directory into rustls configurations.
 
+use super::KeysError;
 use super::certificate_choice::{CertificateChoice, PublicCertificate};
+use super::files::{AUTHORITY_FILE, NODE_FILE, PUBLIC_FILE, PUBLIC_KEY_FILE, Secret, at};
 use super::node_certificate::NodeCredentials;
 use super::pem_files::{certificates, private_key};
 use super::resumption::Resumption;
-use super::{AUTHORITY_FILE, KeysError, NODE_FILE, PUBLIC_FILE, PUBLIC_KEY_FILE, Secret, at};
 use crate::clock;
+use crate::keys::node_certificate::certificate_time;
 use ironfield_transport_tls::PROVIDER;
 use ironfield_transport_tls::trust::Trust;
 use rustls::pki_types::pem::PemObject;
@@ -19,7 +21,6 @@ use rustls::{DEFAULT_VERSIONS, SupportedProtocolVersion};
 use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 pub(super) struct Configs {
     pub public: Arc<ServerConfig>,
@@ -167,11 +168,4 @@ impl TimeProvider for AnchoredClock {
     fn current_time(&self) -> Option<UnixTime> {
         Some(certificate_time(clock::unix()))
     }
-}
-
-/// The time at which certificates are judged, when the clock says `now`. The cluster's own are valid
-/// from 1975. A machine with no clock battery starts in 1970, and must connect to learn the time.
-pub(super) fn certificate_time(now: Duration) -> UnixTime {
-    const YEAR_1976: Duration = Duration::from_secs(6 * 366 * 24 * 3600);
-    UnixTime::since_unix_epoch(now.max(YEAR_1976))
 }

@@ -2,10 +2,9 @@
 //!
 //! No message is empty, so an empty frame is used to mean that the next frame is a [`Control`].
 
-use super::rotation::Shown;
-use super::{ConnectionId, Purpose};
+use super::interface::{ConnectionId, Purpose};
 use crate::Stream;
-use crate::keys::Proof;
+use crate::keys::{NodeCertificate, Proof};
 use ironfield_prefetch::GROUP;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::limits::UPSTREAM_FRAME_MAX;
@@ -15,6 +14,12 @@ use serde::{Deserialize, Serialize};
 use std::io::{self, ErrorKind, Read};
 use std::net::IpAddr;
 use std::time::Duration;
+
+/// The time allowed for each step of a handshake: connecting, TLS, and the exchange of hellos.
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The most that a slow link adds to each of those steps.
+pub(super) const ROUND_TRIP_MAX: Duration = Duration::from_secs(8);
 
 /// The largest frame between two hosts. The largest messages are a group's log and a segment.
 pub const PEER_FRAME_MAX: usize = 256 << 20;
@@ -126,7 +131,7 @@ impl Connection {
             opened: now,
             moved_at: now,
             has_moved: false,
-            handshake_timeout: super::HANDSHAKE_TIMEOUT,
+            handshake_timeout: HANDSHAKE_TIMEOUT,
             heard: now,
             read_at: now,
             has_unread: false,
@@ -154,7 +159,7 @@ impl Connection {
             self.moved_at = now;
         }
         let round_trip = super::retransmission::round_trip(self.stream.tcp());
-        let step = self.handshake_timeout + round_trip.min(super::ROUND_TRIP_MAX);
+        let step = self.handshake_timeout + round_trip.min(ROUND_TRIP_MAX);
         now - self.moved_at > step || now - self.opened > step * HANDSHAKE_STEPS
     }
 
@@ -296,4 +301,21 @@ fn layouts_are_as_recorded() {
             .add::<ToEdge>("to an edge")
             .add::<Ticket>("ticket");
     });
+}
+
+/// What a connection has been shown since its handshake.
+#[derive(Default)]
+pub(super) struct Shown {
+    /// The version of this node's keys that the connection was begun with, or last checked against.
+    pub(super) keys_version: u64,
+    /// The latest certificate that was accepted here, if there has been one since the handshake.
+    pub(super) accepted: Option<NodeCertificate>,
+    /// A later one, which has not been checked, or whose authority this node has yet to be given.
+    pub(super) offered: Option<NodeCertificate>,
+}
+
+impl Shown {
+    pub fn since(keys_version: u64) -> Shown {
+        Shown { keys_version, ..Shown::default() }
+    }
 }

@@ -2,7 +2,8 @@
 //! since a failover may be waiting for the connection. Retries slow down to four a second within a
 //! cell, and much further between cells, because any number of other cells' edges may be dialing.
 
-use super::{ConnectionId, HANDSHAKE_TIMEOUT, ROUND_TRIP_MAX};
+use super::connection::{HANDSHAKE_TIMEOUT, ROUND_TRIP_MAX};
+use super::interface::ConnectionId;
 use crate::Lookup;
 use ironfield_protocol::{Identity, Time};
 use mio::net::TcpStream;

@@ -2,7 +2,7 @@
 //! that, messages are passed on to the driver.
 
 use super::connection::{Connection, Control, Hello, Incoming, Remote};
-use super::{PeerEvent, Purpose};
+use super::interface::{PeerEvent, Purpose};
 use ironfield_prefetch::GROUP;
 use ironfield_protocol::Identity;
 use ironfield_server_membership::{Membership, Rejection};
@@ -97,12 +97,12 @@ fn check_formats(
 fn admit(connection: &mut Connection, membership: &Membership, theirs: &Hello) -> io::Result<()> {
     let (me, node, purpose) = (membership.me(), &theirs.from.info, theirs.purpose);
     let verdict = match connection.meant {
-        Some(meant) => membership.admit_callee(&theirs.from, meant),
+        Some(meant) => membership.vet_callee(&theirs.from, meant),
         None if node.cell != me.cell && purpose != Purpose::Edge => {
             let why = format!("node {} is in cell {}, not {}", node.id, node.cell, me.cell);
             Err(membership.view().reject(why))
         }
-        None => membership.admit_caller(&theirs.from, theirs.to),
+        None => membership.vet_caller(&theirs.from, theirs.to),
     };
     if let Err(rejection) = verdict {
         return refuse(connection, rejection);

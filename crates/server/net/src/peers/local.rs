@@ -3,7 +3,7 @@
 //! They pass buffers of whole frames through memory, so they need no handshake and no encryption. A
 //! sender may also leave the other end asleep: inputs wait here until the host wakes to close turns.
 
-use super::{ConnectionId, PeerEvent, Purpose};
+use super::interface::{ConnectionId, PeerEvent, Purpose};
 use ironfield_prefetch::GROUP;
 use ironfield_protocol::{NodeId, Time, frame};
 use mio::Waker;

@@ -4,6 +4,7 @@
 mod connection;
 mod dialer;
 mod handshake;
+pub(crate) mod interface;
 mod local;
 mod priority;
 mod retransmission;
@@ -12,16 +13,13 @@ mod rotation;
 pub use connection::PEER_FRAME_MAX;
 pub use local::{LocalHost, LocalListener};
 
-use crate::{Faults, Keys, Stream, Traffic, subscriber};
+use crate::{Keys, Stream, Traffic, subscriber};
 use connection::{BACKLOG_MAX, Connection, Control, READ_BUDGET, Remote};
 use dialer::Dialer;
-use ironfield_prefetch::GROUP;
-use ironfield_protocol::format::Format;
-use ironfield_protocol::{CellId, NodeId, NodeInfo, Time};
-use ironfield_server_membership::Membership;
+use interface::{ConnectionId, PeerConfig, PeerEvent, Purpose};
+use ironfield_protocol::{CellId, NodeId, Time};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token, Waker, event::Event};
-use serde::{Deserialize, Serialize};
 use slab::Slab;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -41,78 +39,8 @@ const KEEP_ALIVE_AFTER: Duration = Duration::from_millis(750);
 /// since the cores have shorter timers of their own.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 
-/// The time allowed for each step of a handshake: connecting, TLS, and the exchange of hellos.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// The most that a slow link adds to each of those steps.
-const ROUND_TRIP_MAX: Duration = Duration::from_secs(8);
-
 /// How often the bytes sent to other servers are added to the metrics.
 const COUNT_EVERY: Duration = Duration::from_secs(1);
-
-/// What a connection is for. Two servers have a separate connection for each purpose.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Purpose {
-    /// Between hosts, for the messages that a turn or an election waits for.
-    PeerLive,
-    /// Between hosts, for checkpoints and segments, which would otherwise delay those messages.
-    PeerBulk,
-    /// From an edge to a host.
-    Edge,
-}
-
-/// Names one connection, and is never reused. It is a serial number in the high bits and the
-/// connection's slot in the low ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConnectionId(pub u64);
-
-impl ConnectionId {
-    fn next(made: &mut u64, slot: usize) -> ConnectionId {
-        *made += 1;
-        ConnectionId(*made * PeerConnections::TOKENS as u64 + slot as u64)
-    }
-
-    fn slot(self) -> usize {
-        self.0 as usize % PeerConnections::TOKENS
-    }
-}
-
-/// Whom a thread dials, where it listens, and with which keys.
-pub struct PeerConfig {
-    pub membership: Membership,
-    /// With keys, both ends must show a certificate of the cluster. Without them, connections are
-    /// plain TCP.
-    pub keys: Option<Keys>,
-    pub faults: Faults,
-    /// A connection for each of these purposes is kept open to every host. Only `Edge` is also
-    /// dialed to this node itself.
-    pub dial: Vec<Purpose>,
-    pub listener: Option<std::net::TcpListener>,
-    /// The first of the [`PeerConnections::TOKENS`] poller tokens that the connections use.
-    pub first_token: usize,
-}
-
-/// Something that has happened on one connection.
-#[derive(Debug)]
-pub enum PeerEvent<'a> {
-    /// The handshake has finished.
-    Up {
-        connection: ConnectionId,
-        node: &'a NodeInfo,
-        purpose: Purpose,
-        dialed: bool,
-        /// The newest format that both ends speak.
-        format: Format,
-    },
-    /// These messages between an edge and a host are about to be delivered, so their receiver may
-    /// prefetch for them. Some may be empty.
-    Upcoming { connection: ConnectionId, node: NodeId, bodies: &'a [&'a [u8]; GROUP] },
-    /// A message has arrived.
-    Frame { connection: ConnectionId, node: NodeId, purpose: Purpose, body: &'a [u8] },
-    /// The connection has closed. This follows every `Up` exactly once. What was sent on the
-    /// connection may or may not have arrived.
-    Down { connection: ConnectionId, node: NodeId, purpose: Purpose, dialed: bool },
-}
 
 /// One thread's connections to other servers.
 pub struct PeerConnections {
@@ -139,7 +67,7 @@ pub struct PeerConnections {
 
 impl PeerConnections {
     /// How many poller tokens are reserved: one for each connection, and the last for the listener.
-    pub const TOKENS: usize = 1 << 16;
+    pub const TOKENS: usize = ConnectionId::SLOTS;
 
     pub fn new(registry: &Registry, mut config: PeerConfig) -> io::Result<PeerConnections> {
         let listener = config.listener.take().map(|listener| {
@@ -430,7 +358,7 @@ impl PeerConnections {
         }
         retransmission::shorten_timeout(&tcp);
         // This is read first, so that keys which change meanwhile count as a change.
-        let shown = rotation::Shown::since(self.config.keys.as_ref().map_or(0, Keys::version));
+        let shown = connection::Shown::since(self.config.keys.as_ref().map_or(0, Keys::version));
         let stream = match (&self.config.keys, dialed) {
             (None, _) => Stream::plain(tcp),
             (Some(keys), None) => Stream::tls_server(tcp, keys.peer_server())?,

@@ -3,7 +3,7 @@
 //! They are a few in a hundred of a host's packets, but one that is lost delays many matches, and
 //! a few in a row start an election. The mark does nothing unless the network honours it.
 
-use super::Purpose;
+use super::interface::Purpose;
 use mio::net::TcpStream;
 
 #[cfg(target_os = "linux")]

@@ -5,25 +5,8 @@
 
 use super::connection::{Connection, Control};
 use crate::Keys;
-use crate::keys::{NodeCertificate, Proof};
+use crate::keys::Proof;
 use std::io;
-
-/// What a connection has been shown since its handshake.
-#[derive(Default)]
-pub(super) struct Shown {
-    /// The version of this node's keys that the connection was begun with, or last checked against.
-    keys_version: u64,
-    /// The latest certificate that was accepted here, if there has been one since the handshake.
-    accepted: Option<NodeCertificate>,
-    /// A later one, which has not been checked, or whose authority this node has yet to be given.
-    offered: Option<NodeCertificate>,
-}
-
-impl Shown {
-    pub fn since(keys_version: u64) -> Shown {
-        Shown { keys_version, ..Shown::default() }
-    }
-}
 
 impl Connection {
     /// Fails if the other end of a connection that is up is no longer accepted.

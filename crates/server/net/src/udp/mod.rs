@@ -86,40 +86,47 @@ struct Incoming {
     len: usize,
 }
 
+/// Binds up to `count` sockets to one port, among which the kernel spreads callers by their addresses. Only Linux
+/// does that, so other systems get one socket.
+pub fn bind_shared(mut address: SocketAddr, count: usize) -> io::Result<Vec<std::net::UdpSocket>> {
+    let count = if sys::STEERS { count } else { 1 };
+    if count > 1 {
+        // Check first that the port is free. A shared bind would succeed beside another
+        // process's sockets.
+        address = std::net::UdpSocket::bind(address)?.local_addr()?;
+    }
+    let bind = |_| {
+        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        socket.set_nonblocking(true)?;
+        sys::prepare(&socket, address.ip(), count > 1)?;
+        socket.bind(&address.into())?;
+        Ok(socket.into())
+    };
+    (0..count).map(bind).collect()
+}
+
 impl UdpSocket {
-    /// Binds up to `count` sockets to one port. Only Linux can steer packets among them, so other
-    /// systems get one socket.
+    /// Like [`bind_shared`], but a packet that names a socket is steered to it.
     pub fn bind(
-        mut address: SocketAddr,
+        address: SocketAddr,
         count: usize,
         steering: Steering,
         faults: &Faults,
     ) -> io::Result<Vec<UdpSocket>> {
-        let mut sockets = Vec::new();
-        if count > 1 && sys::STEERS {
-            // Check first that the port is free. A shared bind would succeed beside another
-            // process's sockets.
-            address = std::net::UdpSocket::bind(address)?.local_addr()?;
+        let sockets = Vec::from_iter(bind_shared(address, count)?.into_iter().map(Socket::from));
+        if sockets.len() > 1 {
+            sys::steer(&sockets[0], steering)?;
         }
-        for _ in 0..if sys::STEERS { count } else { 1 } {
-            let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-            socket.set_nonblocking(true)?;
-            sys::prepare(&socket, address.ip(), count > 1)?;
-            socket.bind(&address.into())?;
-            if count > 1 && sockets.is_empty() {
-                sys::steer(&socket, steering)?;
-            }
-            sockets.push(UdpSocket {
-                socket: mio::net::UdpSocket::from_std(socket.into()),
-                faults: faults.clone(),
-                inbox: vec![[0; SLOT]; BATCH].into(),
-                incoming: Vec::new(),
-                messages: sys::Messages::new(address.ip()),
-                raw: None,
-                wire_bytes: 0,
-            });
-        }
-        Ok(sockets)
+        let wrap = |socket: Socket| UdpSocket {
+            socket: mio::net::UdpSocket::from_std(socket.into()),
+            faults: faults.clone(),
+            inbox: vec![[0; SLOT]; BATCH].into(),
+            incoming: Vec::new(),
+            messages: sys::Messages::new(address.ip()),
+            raw: None,
+            wire_bytes: 0,
+        };
+        Ok(sockets.into_iter().map(wrap).collect())
     }
 
     /// Sends this way from now on, wherever that can serve.

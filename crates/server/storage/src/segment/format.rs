@@ -7,8 +7,8 @@
 //! Each room has two parts, its turns and its reports. They are compressed and checksummed one by
 //! one, so that reading a room costs only that room, and damage to one spoils no other.
 
-use super::{Block, SegmentError, SegmentId};
-use ironfield_protocol::format::Format;
+use super::SegmentId;
+use ironfield_protocol::format::{Format, Unreadable};
 use ironfield_protocol::{MatchId, TurnNumber, frame};
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read};
@@ -215,4 +215,32 @@ fn layouts_are_as_recorded() {
     ironfield_layout_test::check("store", |layouts| {
         layouts.add::<Index>("directory of a segment");
     });
+}
+
+/// One room's share of a segment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Block<Bytes = Vec<u8>> {
+    pub room: MatchId,
+    pub first: TurnNumber,
+    pub count: u32,
+    /// The framed turns, one after another.
+    pub turns: Bytes,
+    pub reports: Bytes,
+}
+
+/// The reason why a segment cannot be read.
+#[derive(Debug, thiserror::Error)]
+pub enum SegmentError {
+    #[error("the segment is missing")]
+    Missing,
+    #[error("the segment is damaged")]
+    Damaged,
+    /// The file is in a format that this build cannot read. It passes its checksum, so it is not
+    /// damaged and must not be replaced.
+    #[error(transparent)]
+    Unreadable(Unreadable),
+    /// An I/O error, which says nothing about the file: the process may only be out of descriptors
+    /// or space.
+    #[error(transparent)]
+    Io(#[from] io::Error),
 }

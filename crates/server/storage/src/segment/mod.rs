@@ -5,80 +5,23 @@
 //! two syncs for each group.
 
 mod format;
+mod id;
 mod mend;
 
-pub use format::verify;
+pub use format::{Block, SegmentError, verify};
+pub use id::SegmentId;
 
 use crate::Disk;
 use crate::disk::read_around_damage;
 use format::{Entry, Index};
-use ironfield_protocol::format::Unreadable;
-use ironfield_protocol::{GroupId, MatchId, TurnNumber};
-use serde::{Deserialize, Serialize};
+use ironfield_protocol::MatchId;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::{fmt, io};
-
-/// The name of a segment: its group, the term in which it was closed, and how many came before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SegmentId {
-    pub group: GroupId,
-    pub term: u64,
-    pub count: u64,
-}
-
-/// The term of a group's first leader. File names count from it, so that a group's first segment is number 0.
-const FIRST_TERM: u64 = 2;
-
-impl SegmentId {
-    /// The segment whose file has this name.
-    pub fn of_file(name: &str) -> Option<SegmentId> {
-        let (group, number) = name.strip_suffix(".seg")?.split_once('-')?;
-        let number: u128 = number.parse().ok()?;
-        let (term, count) = (((number >> 64) as u64).wrapping_add(FIRST_TERM), number as u64);
-        Some(SegmentId { group: group.parse().ok()?, term, count })
-    }
-}
-
-/// The stem of the file's name: the group, and one number that has both the term and the count.
-impl fmt::Display for SegmentId {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let term = u128::from(self.term.wrapping_sub(FIRST_TERM));
-        write!(f, "{}-{}", self.group, term << 64 | u128::from(self.count))
-    }
-}
-
-/// One room's share of a segment.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Block<Bytes = Vec<u8>> {
-    pub room: MatchId,
-    pub first: TurnNumber,
-    pub count: u32,
-    /// The framed turns, one after another.
-    pub turns: Bytes,
-    pub reports: Bytes,
-}
-
-/// The reason why a segment cannot be read.
-#[derive(Debug, thiserror::Error)]
-pub enum SegmentError {
-    #[error("the segment is missing")]
-    Missing,
-    #[error("the segment is damaged")]
-    Damaged,
-    /// The file is in a format that this build cannot read. It passes its checksum, so it is not
-    /// damaged and must not be replaced.
-    #[error(transparent)]
-    Unreadable(Unreadable),
-    /// An I/O error, which says nothing about the file: the process may only be out of descriptors
-    /// or space.
-    #[error(transparent)]
-    Io(#[from] io::Error),
-}
 
 /// The folder of segment files. Any number of threads may use it at once.
 #[derive(Clone)]

@@ -4,7 +4,7 @@
 use super::FIRST_BATCH;
 use super::frame::Salt;
 use crate::Disk;
-use crate::data_dir::read_if_there;
+use crate::opening::read_if_there;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 

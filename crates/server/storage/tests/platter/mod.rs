@@ -55,6 +55,10 @@ fn sync(call: c_long, fd: c_int) -> c_int {
 impl Platter {
     fn record(&mut self, path: &Path) {
         let metadata = fs::metadata(path).unwrap();
+        // A write that outlives its test makes the test's directory again. What lies beside that is not the test's.
+        if path.canonicalize().ok() == std::env::temp_dir().canonicalize().ok() {
+            return;
+        }
         if metadata.is_dir() {
             let entries: Vec<_> = fs::read_dir(path).unwrap().map(Result::unwrap).collect();
             self.pinned.extend(entries.iter().filter_map(|entry| File::open(entry.path()).ok()));

@@ -119,7 +119,7 @@ impl InputSender {
     }
 
     fn send(&mut self, now: Time, intended_at: Time, size: usize, session: &mut Session) -> bool {
-        let payload = self.script.order(size);
+        let payload = self.script.next_move(size);
         let Ok(seq) = session.send(now, &payload) else { return false };
         self.first_seq.get_or_insert(seq);
         self.waiting.push_back(Sent { seq, intended_at, sent_at: now, payload });

@@ -2,16 +2,19 @@
 //!
 //! Ordinary waits are added to the shard's totals. A late turn is kept in the bot's own log, and so
 //! is a stall together with the commands around it, so that the report can attribute them to
-//! faults.
+//! faults. A fault can hit a player without stalling it, so the commands around the workload's faults are kept too.
 
 use super::env::BotEnv;
+use crate::clock::RunMs;
 use crate::context::ShardContext;
 use crate::histogram::tenths_of_ms;
 use crate::late_turns::LateTurns;
 use crate::plan::MatchPlan;
 use crate::tally::{ClientLog, Disruption, Fingerprint};
+use crate::workload::Fault;
 use ironfield_protocol::smoothness::is_stall;
 use ironfield_protocol::{MatchId, NodeId, Seat, Time, TurnNumber};
+use std::ops::Range;
 use std::time::Duration;
 
 /// A disruption lasts at least this long from the start of a stall, which covers the 5 s in which
@@ -19,6 +22,8 @@ use std::time::Duration;
 const DISRUPTION_FROM_STALL: Duration = Duration::from_secs(6);
 /// A disruption also lasts this long after the stall ends, which covers catching up.
 const DISRUPTION_FROM_RECOVERY: Duration = Duration::from_secs(2);
+/// The seconds from a fault's planned time that cover those in which bystanders are judged, even if it comes late.
+const NEAR_FAULT_S: Range<f64> = -1.0..7.0;
 /// The latency recorded for a command that never arrives. It is worse than that of any command that
 /// does.
 pub const NEVER_ARRIVED: Duration = Duration::from_secs(3600);
@@ -47,6 +52,10 @@ pub struct Timings {
     snapshot_age: Option<u32>,
 }
 
+fn is_near(faults: &[Fault], at_ms: RunMs) -> bool {
+    faults.iter().any(|fault| NEAR_FAULT_S.contains(&(f64::from(at_ms) / 1e3 - fault.at_s)))
+}
+
 impl Timings {
     pub fn new(
         match_plan: &MatchPlan,
@@ -68,6 +77,7 @@ impl Timings {
             edges: Vec::new(),
             disruptions: Vec::new(),
             late_turns: LateTurns::default(),
+            commands_near_faults: Vec::new(),
             fingerprints: Vec::new(),
         };
         Timings {
@@ -179,9 +189,15 @@ impl Timings {
         // The report reads only the high quantiles of each second, so short waits share one bucket.
         // That keeps the tallies of a thousand shards small.
         let coarse = wait.max(tenths_of_ms(self.period) * 9 / 10).next_multiple_of(SECOND_STEP);
+        let kept = (at_ms - at_ms % 1000, coarse / 10);
         match self.log.disruptions.last_mut().filter(|_| intended_at <= self.disruption_until) {
-            Some(disruption) => disruption.commands.push((at_ms - at_ms % 1000, coarse / 10)),
-            None => counts.second(at_ms).commands.record(coarse),
+            Some(disruption) => disruption.commands.push(kept),
+            None => {
+                counts.second(at_ms).commands.record(coarse);
+                if is_near(&context.plan.workload.fault, at_ms) {
+                    self.log.commands_near_faults.push(kept);
+                }
+            }
         }
     }
 

@@ -111,6 +111,7 @@ impl Node {
             command.arg(format!("--tls={}", self.edge));
         }
         command.args(self.for_browsers.map(|address| format!("--websocket={address}")));
+        command.args(self.for_browsers.map(|address| format!("--webtransport={address}")));
         command.args(launch.is_plaintext().then_some("--plaintext"));
         command.args(nodes.iter().filter_map(|it| match it.role {
             Role::Registry => Some(format!("--etcd={}", it.api)),

@@ -1,7 +1,7 @@
 //! Measures when this machine stood still, apart from any server. A test on real processes can
 //! hold them to a time limit only outside those moments.
 //!
-//! Unlike a witness, it runs at the ordinary priority, so it also sees the stalls that other work
+//! Unlike a stall monitor, it runs at the ordinary priority, so it also sees the stalls that other work
 //! on a shared machine causes.
 
 use super::cores::Cores;

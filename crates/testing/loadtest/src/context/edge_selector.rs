@@ -3,7 +3,7 @@
 use crate::api::{self, Api};
 use anyhow::Context;
 use ironfield_protocol::api::Pass;
-use ironfield_protocol::{EdgeAddress, EdgeOrder, NodeId, NodeInfo, keep_neighbours_apart};
+use ironfield_protocol::{EdgeAddress, EdgeRanking, NodeId, NodeInfo, keep_neighbours_apart};
 use ironfield_server_membership::machines::apart_in_a_trial;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -54,9 +54,9 @@ impl EdgeSelector {
             Edges::Local if roams => Edges::Leader,
             edges => edges,
         };
-        let order = match pass.seat {
-            Some(_) if !is_recorded => EdgeOrder::for_players_of(pass.match_id),
-            _ => EdgeOrder::drawn(fastrand::u128(..)),
+        let ranking = match pass.seat {
+            Some(_) if !is_recorded => EdgeRanking::for_players_of(pass.match_id),
+            _ => EdgeRanking::drawn(fastrand::u128(..)),
         };
         let leader = pass.edges.first().map(|edge| edge.node);
         let mut edges = std::mem::take(&mut pass.edges);
@@ -67,7 +67,7 @@ impl EdgeSelector {
         }
         edges.retain(|edge| *edge != EdgeAddress { node: edge.node, ..EdgeAddress::default() });
         let threads = |id| self.edge_threads.get(&id).copied().unwrap_or(1);
-        edges.sort_by_cached_key(|edge| order.rank(edge.node, threads(edge.node)));
+        edges.sort_by_cached_key(|edge| ranking.rank(edge.node, threads(edge.node)));
         let info = |id| self.nodes.iter().find(|node| node.id == id);
         let machine = |id| info(id).map(|node| &node.machine);
         let first = match wanted {

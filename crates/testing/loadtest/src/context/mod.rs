@@ -53,7 +53,7 @@ pub struct ShardContext {
     visited: FxHashSet<u32>,
     /// A channel of new bots for each thread of bots. The plan bounds how many can be waiting.
     inboxes: Vec<(Sender<BotSpec>, Receiver<BotSpec>)>,
-    admitted: AtomicUsize,
+    bots_added: AtomicUsize,
     closed: AtomicBool,
 }
 
@@ -80,7 +80,7 @@ impl ShardContext {
             progress: Progress::default(),
             jobs: JobQueue::new(),
             known_matches: Mutex::default(),
-            admitted: AtomicUsize::new(0),
+            bots_added: AtomicUsize::new(0),
             closed: AtomicBool::new(false),
             assignment,
             plan,
@@ -142,13 +142,13 @@ impl ShardContext {
         self.post(Job::Replace(finished));
     }
 
-    pub fn admit(&self, mut bot_spec: BotSpec) {
+    pub fn add_bot(&self, mut bot_spec: BotSpec) {
         let roams = bot_spec.visit.is_none() && self.placement.roams(bot_spec.match_plan.key.slot);
         if !self.assignment.layout.anywhere {
             bot_spec.pass = self.edge_selector.select(bot_spec.pass, bot_spec.recorded, roams);
         }
         self.progress.bot_came();
-        let inbox = &self.inboxes[self.admitted.fetch_add(1, Relaxed) % self.inboxes.len()];
+        let inbox = &self.inboxes[self.bots_added.fetch_add(1, Relaxed) % self.inboxes.len()];
         inbox.0.send(bot_spec).expect("the context holds the receiver too");
     }
 

@@ -1,8 +1,8 @@
 //! The finished report, as it is written to `report.json` and printed.
 
 use super::failover::FaultMetrics;
+use super::observations::Observations;
 use super::results::Machines;
-use super::witnesses::Witnesses;
 use super::{audit, chains, scope};
 use crate::keyed_creates;
 use crate::metrics::Metrics;
@@ -27,7 +27,7 @@ pub struct Report {
     pub populations: BTreeMap<String, Metrics>,
     pub first_violations: Vec<String>,
     pub bounds: Vec<BoundCheck>,
-    /// The injected faults, and then the witnessed ones with the longest gaps.
+    /// The injected faults, and then the observed ones with the longest gaps.
     pub faults: Vec<FaultMetrics>,
     pub chains: chains::Coverage,
     /// The verdict of `check-history` on the history, or why it could not be run.
@@ -35,8 +35,8 @@ pub struct Report {
     pub worst_match: Option<scope::WorstMatch>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub machines: Option<MachineReport>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub witnesses: Option<Witnesses>,
+    #[serde(skip_serializing_if = "Option::is_none", rename = "witnesses")]
+    pub observations: Option<Observations>,
 }
 
 #[derive(Serialize)]
@@ -116,7 +116,7 @@ impl Report {
         }
         self.keyed_creates.iter().for_each(|it| println!("{}", it.sentence()));
         println!("{}", audit::summary(&self.history_check));
-        self.witnesses.iter().flat_map(Witnesses::sentences).for_each(|it| println!("{it}"));
+        self.observations.iter().flat_map(Observations::sentences).for_each(|it| println!("{it}"));
         self.first_violations.iter().for_each(|violation| println!("VIOLATION {violation}"));
         if let Some(lag) = self.metrics.bot_lag_max_ms.filter(|&lag| lag > BOT_LAG_NOTED_MS) {
             println!("The bots themselves ran up to {lag} ms late, which the times above include.");

@@ -5,15 +5,15 @@
 
 use super::results::{InjectedFault, RunResults, Shard};
 use crate::placement::machine_of;
-use crate::witness::record::{Span, overlap};
-use crate::witness::rule::Testimony;
+use crate::stall_monitor::record::{Span, overlap};
+use crate::stall_monitor::rule::Testimony;
 use ironfield_protocol::smoothness::STALL_OVER_PERIOD;
 use serde::Serialize;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 const LISTED_MAX: usize = 300;
-/// How long before the witness's own sync the disk can have stopped.
+/// How long before the stall monitor's own sync the disk can have stopped.
 const SYNC_MARGIN_MS: f64 = 250.0;
 /// A machine is starved in a second if this share of its time is stolen, and full if this share is
 /// stolen or busy. Either delays its threads again and again, though never long enough for a stall.
@@ -47,7 +47,7 @@ pub struct Unexplained {
 pub fn find(
     results: &RunResults,
     testimony: &Testimony,
-    witnessed: &[InjectedFault],
+    observed: &[InjectedFault],
 ) -> Explanations {
     let (mut found, mut unexplained) = (Explanations::default(), BTreeMap::new());
     for shard in results.shards.iter().filter(|shard| !shard.is_lost) {
@@ -59,7 +59,7 @@ pub fn find(
             here.flat_map(|it| it.excused(results.clock.err_ms)).collect()
         };
         let injected = excused(&results.injected_faults, None);
-        let [stalls, silences] = ["stall", "silence"].map(|kind| excused(witnessed, Some(kind)));
+        let [stalls, silences] = ["stall", "silence"].map(|kind| excused(observed, Some(kind)));
         let syncs = testimony.of_cell(cell).flat_map(|(_, record)| &record.syncs);
         let syncs: Vec<_> = syncs.map(|it| it.start - SYNC_MARGIN_MS..it.end).collect();
         let seconds = |is: fn(f64, f64) -> bool| -> Vec<Span> {

@@ -1,7 +1,7 @@
 //! Attributes the players' stalls to faults.
 //!
 //! A player is *hit* by a fault that takes its match's leader or its own edge. Every other player
-//! is a *bystander*. The two are measured separately. A witnessed fault also hits the bots on its
+//! is a *bystander*. The two are measured separately. An observed fault also hits the bots on its
 //! machine, and only the clients that depended on that machine stand by.
 
 use super::groups::Groups;
@@ -33,12 +33,12 @@ pub struct FaultMetrics {
     pub fault: String,
     pub at_s: f64,
     pub until_s: Option<f64>,
-    /// When the injector said that it began, if `at_s` and `until_s` come from witnesses instead.
+    /// When the injector said that it began, if `at_s` and `until_s` come from stall monitors instead.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub injector_at_s: Option<f64>,
     /// Whether it is a stall or a silence that nobody injected.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub witnessed: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not", rename = "witnessed")]
+    pub observed: bool,
     pub majority: bool,
     pub players_hit: u64,
     /// Those of them that could move to another edge, and their longest wait.
@@ -51,6 +51,8 @@ pub struct FaultMetrics {
     pub reconnects: u64,
     pub bystander_gap_max_ms: Option<f64>,
     pub bystander_command_p99_ms: Option<f64>,
+    /// The same, with the commands of the players that were hit, apart from those around their stalls.
+    pub unstalled_command_p99_ms: Option<f64>,
     pub return_gap_max_ms: Option<f64>,
     /// How late the bots themselves were, while bystanders were measured.
     pub bot_lag_max_ms: Option<f64>,
@@ -77,7 +79,7 @@ impl<'a> FaultImpact<'a> {
         let nearby = results
             .injected_faults
             .iter()
-            .filter(|it| !it.is_witnessed() && it.nodes.iter().any(|id| neighbours.contains(id)));
+            .filter(|it| !it.is_observed() && it.nodes.iter().any(|id| neighbours.contains(id)));
         let next = nearby
             .map(|it| it.from_ms - STALL_LEAD_MS)
             .filter(|&at| at > injected.from_ms + FAILOVER_MS);
@@ -97,19 +99,19 @@ impl<'a> FaultImpact<'a> {
     fn hit(&self, client: Placed, groups: &Groups) -> bool {
         let leader = groups.at(client.log.group, self.span.start).map(|group| group.leader);
         let edge = client.log.edge_at(self.span.start.max(0.0) as u32);
-        let is_witnessed = self.injected.is_witnessed();
-        let own = is_witnessed.then_some(client.beside);
+        let is_observed = self.injected.is_observed();
+        let own = is_observed.then_some(client.beside);
         leader.into_iter().chain(edge).chain(own).any(|node| self.injected.nodes.contains(&node))
-            && (!is_witnessed || reach::touches(self.injected, &[client], groups))
+            && (!is_observed || reach::touches(self.injected, &[client], groups))
     }
 
     /// Whether `other` can have lengthened this fault's failover, so that P8 does not bound it. One
-    /// that took no server cannot, nor one among other groups, and a witnessed one is not let to.
+    /// that took no server cannot, nor one among other groups, and an observed one is not let to.
     fn is_compounded_by(&self, other: &FaultImpact) -> bool {
         let (ours, theirs) = (&self.neighbours, &other.neighbours);
         let is_elsewhere = !ours.is_empty() && !theirs.is_empty() && ours.is_disjoint(theirs);
         overlaps(&other.span, self.span.start, self.span.end)
-            && !(is_elsewhere || other.injected.nodes.is_empty() || other.injected.is_witnessed())
+            && !(is_elsewhere || other.injected.nodes.is_empty() || other.injected.is_observed())
     }
 }
 
@@ -133,8 +135,8 @@ fn return_gap(
     clients: &[Placed],
     counts: &Counts,
 ) -> Option<u32> {
-    let from = injected.until_ms.filter(|_| !injected.is_witnessed())?;
-    let others = results.injected_faults.iter().filter(|it| !it.is_witnessed());
+    let from = injected.until_ms.filter(|_| !injected.is_observed())?;
+    let others = results.injected_faults.iter().filter(|it| !it.is_observed());
     let later = others.map(|it| it.from_ms).filter(|&at| at > from);
     let span = from..later.map(|at| at - STALL_LEAD_MS).fold(from + RETURN_MS, f64::min);
     let waits = clients.iter().flat_map(|it| it.log.stalls().chain(it.log.late_turns.iter()));
@@ -180,8 +182,8 @@ fn judge_one(index: usize, evidence: &Evidence) -> FaultMetrics {
         other != index
             && overlaps(&impacts[other].aftermath, span.start, aftermath.end + STALL_LEAD_MS)
     };
-    let witnessed = injected.is_witnessed();
-    let judged = if witnessed { dependants.of(injected) } else { (0..clients.len()).collect() };
+    let observed = injected.is_observed();
+    let judged = if observed { dependants.of(injected) } else { (0..clients.len()).collect() };
     // Latencies are kept by the second, so take the whole seconds that cover the span, short of at
     // most a tenth of a second at either end.
     let watched =
@@ -200,7 +202,11 @@ fn judge_one(index: usize, evidence: &Evidence) -> FaultMetrics {
     let (mut gaps, mut commands, mut bystander_gap) =
         (Histogram::default(), Histogram::default(), None);
     seconds.for_each(|second| commands.add(&second.commands));
-    let mut metrics = FaultMetrics::default();
+    let record = |into: &mut Histogram, kept: &[(u32, u32)]| {
+        let watched = kept.iter().filter(|(at, _)| watched.contains(&(*at as usize / 1000)));
+        watched.for_each(|(_, wait_ms)| into.record(wait_ms * 10));
+    };
+    let (mut metrics, mut commands_of_hit) = (FaultMetrics::default(), Histogram::default());
     let judged = judged.into_iter().map(|it| (clients[it].log, &hits[it]));
     for (client, hits) in judged.filter(|(client, _)| client.honest) {
         let mut welcomes = client.edges.iter().skip(1);
@@ -221,13 +227,17 @@ fn judge_one(index: usize, evidence: &Evidence) -> FaultMetrics {
             metrics.gap_max_ms = Some(metrics.gap_max_ms.unwrap_or(0.0).max(gap.into()));
             metrics.players_late +=
                 u64::from(f64::from(gap) > results.period_ms(client.key) + FAILOVER_MS);
-        } else if !hits.iter().copied().any(is_concurrent) {
+            record(&mut commands_of_hit, &client.commands_near_faults);
+        } else if hits.iter().copied().any(is_concurrent) {
+            record(&mut commands_of_hit, &client.commands_near_faults);
+        } else {
             bystander_gap = bystander_gap.max(longest_gap(client, aftermath));
-            let disturbed = client.disruptions.iter().flat_map(|disruption| &disruption.commands);
-            let disturbed = disturbed.filter(|(at, _)| watched.contains(&(*at as usize / 1000)));
-            disturbed.for_each(|(_, wait_ms)| commands.record(wait_ms * 10));
+            client.disruptions.iter().for_each(|it| record(&mut commands, &it.commands));
         }
     }
+    let p99 = |it: &Histogram| bystander_gap.and(it.quantile_ms(0.99)).filter(|_| !observed);
+    let unstalled_command_p99_ms = p99(&commands);
+    commands.subtract(&commands_of_hit);
     let alone = (0..impacts.len()).all(|it| it == index || !impact.is_compounded_by(&impacts[it]));
     FaultMetrics {
         fault: injected.title(),
@@ -237,7 +247,7 @@ fn judge_one(index: usize, evidence: &Evidence) -> FaultMetrics {
             Source::Peers { injected_ms } => Some(injected_ms.round() / 1e3),
             _ => None,
         },
-        witnessed,
+        observed,
         majority: impact.majority,
         players_hit: gaps.count(),
         gap_p99_ms: gaps.quantile(0.99).zip(metrics.gap_max_ms).map(|(p99, max)| p99.min(max)),
@@ -247,9 +257,8 @@ fn judge_one(index: usize, evidence: &Evidence) -> FaultMetrics {
             0
         },
         bystander_gap_max_ms: bystander_gap.map(f64::from),
-        bystander_command_p99_ms: bystander_gap
-            .and(commands.quantile_ms(0.99))
-            .filter(|_| !witnessed),
+        bystander_command_p99_ms: p99(&commands),
+        unstalled_command_p99_ms,
         return_gap_max_ms: return_gap(injected, results, clients, counts).map(f64::from),
         bot_lag_max_ms: lag.playing_max(watched).map(|tenths| f64::from(tenths) / 10.0),
         ..metrics
@@ -259,7 +268,7 @@ fn judge_one(index: usize, evidence: &Evidence) -> FaultMetrics {
 /// The longest that `health` took to pass after a fault was undone. It is `None` if `health` once failed until the
 /// next fault, or the end of the run.
 pub fn health_passes_after_s(results: &RunResults) -> Option<f64> {
-    let faults = results.injected_faults.iter().filter(|it| !it.is_witnessed());
+    let faults = results.injected_faults.iter().filter(|it| !it.is_observed());
     let passes = results.shards.iter().flat_map(|shard| &shard.tally.servers.healthy_at);
     let wait_s = |undone_ms: f64| {
         let later = faults.clone().map(|it| it.from_ms).filter(|&at| at > undone_ms);

@@ -43,7 +43,7 @@ pub fn plots(scope: &Scope) -> [String; 2] {
 pub fn page(report: &Report, [latency, gaps]: &[String; 2]) -> String {
     let (class, verdict) =
         if report.ok { ("good", "every promise and bound held") } else { ("bad", "failed") };
-    let witnessed = report.witnesses.iter().flat_map(|it| it.sentences());
+    let observed = report.observations.iter().flat_map(|it| it.sentences());
     let violations =
         report.first_violations.iter().map(|it| format!("<li class=bad>{}", escape(it)));
     [
@@ -52,7 +52,7 @@ pub fn page(report: &Report, [latency, gaps]: &[String; 2]) -> String {
         ),
         format!("<h1>League report: <span class={class}>{verdict}</span></h1>"),
         format!("<p>{}</p>", escape(&audit::summary(&report.history_check))),
-        witnessed.map(|it| format!("<p>{}</p>", escape(&it))).collect(),
+        observed.map(|it| format!("<p>{}</p>", escape(&it))).collect(),
         format!("<ul>{}</ul>", violations.collect::<String>()),
         format!("<h2>From command to turn, each second</h2>{latency}"),
         format!("<h2>Wait between turns, over all players, each second</h2>{gaps}"),
@@ -100,7 +100,7 @@ fn chart(series: &[Series], scope: &Scope) -> String {
          font-family='sans-serif' font-size='12' fill='#5a6475'>\
          <rect width='{WIDTH}' height='{HEIGHT}' fill='#fff'/>"
     );
-    let mut faults: Vec<_> = scope.faults.iter().filter(|it| !it.witnessed).enumerate().collect();
+    let mut faults: Vec<_> = scope.faults.iter().filter(|it| !it.observed).enumerate().collect();
     // Machines that fail together get one band, or their numbers could not be read.
     faults
         .dedup_by(|(_, a), (_, b)| a.until_s == b.until_s && (x(a.at_s) - x(b.at_s)).abs() < 14.0);
@@ -183,7 +183,7 @@ fn faults(report: &Report) -> String {
 }
 
 fn unexplained(report: &Report) -> String {
-    let seconds = report.witnesses.iter().flat_map(|it| &it.late_turns.unexplained);
+    let seconds = report.observations.iter().flat_map(|it| &it.late_turns.unexplained);
     let rows = seconds.map(|it| {
         let numbers = [it.machine.into(), it.at_s.into(), it.turns, it.gap_max_ms.into()];
         numbers.map(|number| number.to_string()).to_vec()

@@ -3,7 +3,7 @@
 
 use super::groups::Groups;
 use super::reach;
-use super::results::{FAILOVER_MS, InjectedFault, RunResults, Source, WITNESS_ERR_MS};
+use super::results::{FAILOVER_MS, InjectedFault, RunResults, STALL_MONITOR_ERR_MS, Source};
 use crate::history::{Clock, History, Line};
 use crate::tally::{ClientLog, GroupObservation};
 use ironfield_protocol::{GroupId, NodeId};
@@ -15,10 +15,10 @@ fn lacks_majority(group: &GroupObservation, down: &[NodeId]) -> bool {
 }
 
 impl InjectedFault {
-    /// Whether every group keeps a majority, with the faults that are still in force. A witnessed
+    /// Whether every group keeps a majority, with the faults that are still in force. An observed
     /// fault is always judged as if they did, so that it never earns the 30 s of a lost majority.
     pub fn leaves_majority(&self, results: &RunResults, groups: &Groups) -> bool {
-        if self.is_witnessed() {
+        if self.is_observed() {
             return true;
         }
         let others = results.injected_faults.iter().filter(|it| it.is_in_force(self.from_ms));
@@ -44,7 +44,7 @@ impl InjectedFault {
     }
 }
 
-/// Writes the history's `fault` and `outage` lines into `folder`. The faults that witnesses timed go
+/// Writes the history's `fault` and `outage` lines into `folder`. The faults that stall monitors timed go
 /// into a file of their own, so that the injector's error does not widen what they excuse.
 pub fn record(results: &RunResults, groups: &Groups, folder: &Path) -> std::io::Result<()> {
     let (noted, seen): (Vec<_>, Vec<_>) =
@@ -57,7 +57,7 @@ pub fn record(results: &RunResults, groups: &Groups, folder: &Path) -> std::io::
     }
     let write = |history: &History, fault: &InjectedFault| {
         let touched = rooms.iter().filter(|(key, group)| match &sampled[key] {
-            clients if fault.is_witnessed() => reach::touches(fault, clients, groups),
+            clients if fault.is_observed() => reach::touches(fault, clients, groups),
             clients => {
                 clients.iter().any(|it| fault.holds_edge_of(it.log))
                     || fault.holds_replica_of(*group, groups)
@@ -73,7 +73,7 @@ pub fn record(results: &RunResults, groups: &Groups, folder: &Path) -> std::io::
         });
     };
     if !seen.is_empty() {
-        let clock = Clock { name: "witnesses".into(), err_ms: WITNESS_ERR_MS, origin_ns: 0 };
+        let clock = Clock { name: "witnesses".into(), err_ms: STALL_MONITOR_ERR_MS, origin_ns: 0 };
         let (history, writer) = History::create(&folder.join("witnesses.jsonl"), &clock, files)?;
         seen.into_iter().for_each(|fault| write(&history, fault));
         writer.finish()?;

@@ -9,16 +9,16 @@ mod failover;
 mod groups;
 mod html;
 mod injected_faults;
+mod observations;
 mod reach;
 pub mod results;
 pub mod returned;
 mod scope;
 #[cfg(test)]
 mod tests;
-mod witnesses;
 
+pub use observations::Observations;
 pub use results::{InjectedFault, Machines, RunResults, Shard, Source};
-pub use witnesses::Witnesses;
 
 use crate::cluster::disk;
 use crate::keyed_creates;
@@ -33,8 +33,8 @@ use scope::Scope;
 use std::collections::BTreeMap;
 use std::path::Path;
 
-/// The most witnessed faults that a report lists. Its figures count them all.
-const WITNESSED_LISTED_MAX: usize = 100;
+/// The most observed faults that a report lists. Its figures count them all.
+const OBSERVED_LISTED_MAX: usize = 100;
 
 /// Makes `out` ready for a run, removing only what an earlier run wrote there.
 pub fn clear(out: &Path) -> Result<()> {
@@ -49,7 +49,11 @@ pub fn clear(out: &Path) -> Result<()> {
 }
 
 /// Writes the report into `out`, prints it, and returns whether every promise and bound held.
-pub fn publish(results: &RunResults, witnesses: Option<Witnesses>, out: &Path) -> Result<bool> {
+pub fn publish(
+    results: &RunResults,
+    observations: Option<Observations>,
+    out: &Path,
+) -> Result<bool> {
     let groups = Groups::new(results);
     injected_faults::record(results, &groups, &out.join("history"))?;
     let mut late = vec![Violations::default(); results.workload.matches.len()];
@@ -77,7 +81,7 @@ pub fn publish(results: &RunResults, witnesses: Option<Witnesses>, out: &Path) -
         faults: listed(&whole.faults),
         worst_match: whole.worst_match(),
         machines: results.machines.clone().map(|summary| machine_report(results, summary)),
-        witnesses,
+        observations,
         metrics,
         bounds,
         chains,
@@ -143,9 +147,9 @@ fn machine_report(results: &RunResults, summary: Machines) -> MachineReport {
 }
 
 fn listed(faults: &[FaultMetrics]) -> Vec<FaultMetrics> {
-    let (mut witnessed, injected): (Vec<_>, Vec<_>) = faults.iter().partition(|it| it.witnessed);
+    let (mut observed, injected): (Vec<_>, Vec<_>) = faults.iter().partition(|it| it.observed);
     let gap = |it: &FaultMetrics| it.gap_max_ms.unwrap_or(0.0);
-    witnessed.sort_by(|a, b| gap(b).total_cmp(&gap(a)));
-    witnessed.truncate(WITNESSED_LISTED_MAX);
-    injected.into_iter().chain(witnessed).cloned().collect()
+    observed.sort_by(|a, b| gap(b).total_cmp(&gap(a)));
+    observed.truncate(OBSERVED_LISTED_MAX);
+    injected.into_iter().chain(observed).cloned().collect()
 }

@@ -1,5 +1,5 @@
 //! Finds the clients and matches that a fault can have reached, without looking at all of them for
-//! each fault. A large run has a million clients, and may have thousands of witnessed faults.
+//! each fault. A large run has a million clients, and may have thousands of observed faults.
 
 use super::groups::Groups;
 use super::results::{InjectedFault, Placed};
@@ -32,7 +32,7 @@ impl Dependants {
     }
 }
 
-/// Returns whether a witnessed fault touched the match of these clients: whether the match had a
+/// Returns whether an observed fault touched the match of these clients: whether the match had a
 /// replica, a player or a player's edge on the machine, or at both ends of the path. Spectators do not
 /// count, since a famous match has some on every machine and would be excused for every fault.
 pub fn touches(fault: &InjectedFault, clients: &[Placed], groups: &Groups) -> bool {

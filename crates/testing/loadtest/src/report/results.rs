@@ -4,16 +4,16 @@ use crate::history::Clock;
 use crate::lag::Lag;
 use crate::placement::host_of;
 use crate::plan::MatchKey;
+use crate::stall_monitor::record::Span;
 use crate::tally::{ClientLog, Tally, Violations};
-use crate::witness::record::Span;
 use crate::workload::Workload;
 use ironfield_protocol::NodeId;
 use serde::Serialize;
 
 /// How long after a machine fails or returns P8 (failover in 2 s) allows a match to be disturbed.
 pub const FAILOVER_MS: f64 = 2000.0;
-/// The most by which a witness's times can be wrong.
-pub const WITNESS_ERR_MS: f64 = 50.0;
+/// The most by which a stall monitor's times can be wrong.
+pub const STALL_MONITOR_ERR_MS: f64 = 50.0;
 
 /// Everything that was measured in a run, and the faults that were injected.
 pub struct RunResults {
@@ -75,11 +75,11 @@ pub struct InjectedFault {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Source {
     Injector,
-    /// The injector noted it at `injected_ms`, and the witnesses of the machine's peers timed it.
+    /// The injector noted it at `injected_ms`, and the stall monitors of the machine's peers timed it.
     Peers {
         injected_ms: f64,
     },
-    /// Nobody injected it. It is a *witnessed* fault: a stall or a silence that the rule counts.
+    /// Nobody injected it. It is an *observed* fault: a stall or a silence that the rule counts.
     Rule,
 }
 
@@ -120,13 +120,13 @@ impl InjectedFault {
         }
     }
 
-    pub fn is_witnessed(&self) -> bool {
+    pub fn is_observed(&self) -> bool {
         self.source == Source::Rule
     }
 
     /// Returns the most by which its times can be wrong.
     pub fn err_ms(&self, injector_err_ms: f64) -> f64 {
-        if self.source == Source::Injector { injector_err_ms } else { WITNESS_ERR_MS }
+        if self.source == Source::Injector { injector_err_ms } else { STALL_MONITOR_ERR_MS }
     }
 
     /// Returns the spans that P8 excuses: one from the failure, and one from the return.

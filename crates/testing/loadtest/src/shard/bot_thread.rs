@@ -32,7 +32,7 @@ const BOTS_RESERVED: usize = 20_000;
 const EVENTS_MAX: usize = 4096;
 /// How many bots are prefetched together. A bot is large, and more at once were slower.
 const PREFETCHED_BOTS: usize = 8;
-const ADMISSIONS_PER_ITERATION_MAX: usize = 32;
+const NEW_BOTS_PER_ITERATION_MAX: usize = 32;
 /// The most work that a playing bot does in one step. It covers the turns and hashes that pile up
 /// during a failover.
 const LIVE_REQUESTS_MAX: usize = 64;
@@ -110,9 +110,9 @@ impl<'a> BotThread<'a> {
         let (mut unqueued_at, mut drained_at) = (Time::ZERO, clock::now());
         while !(self.context.is_closed() && self.bots.is_empty()) {
             let began = clock::now();
-            for _ in 0..ADMISSIONS_PER_ITERATION_MAX {
+            for _ in 0..NEW_BOTS_PER_ITERATION_MAX {
                 let Ok(bot_spec) = self.inbox.try_recv() else { break };
-                self.admit(bot_spec);
+                self.add_bot(bot_spec);
             }
             // Socket events come first, so that a bot whose deadline has passed has already seen
             // what arrived.
@@ -156,7 +156,7 @@ impl<'a> BotThread<'a> {
         }
     }
 
-    fn admit(&mut self, bot_spec: BotSpec) {
+    fn add_bot(&mut self, bot_spec: BotSpec) {
         let length = bot_spec.match_plan.spec.period() * bot_spec.match_plan.length;
         let gives_up_at = self
             .context
@@ -277,7 +277,7 @@ impl<'a> BotThread<'a> {
                 let (log, next_incarnation) = self.bots.remove(key).bot.finish(exit, env);
                 self.tally.clients.extend(is_judged.then_some(log));
                 match next_incarnation {
-                    Some(bot_spec) => self.admit(bot_spec),
+                    Some(bot_spec) => self.add_bot(bot_spec),
                     None => self.context.progress.bot_went(),
                 }
             }

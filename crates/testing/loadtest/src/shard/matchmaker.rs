@@ -232,7 +232,7 @@ fn enter(
     }
     remember_for_spectators(context, &match_plan, &status);
     for pass in passes.into_iter().filter(|pass| pass.seat.is_some_and(|it| seats.contains(&it))) {
-        context.admit(BotSpec {
+        context.add_bot(BotSpec {
             match_plan: match_plan.clone(),
             pass,
             visit: None,
@@ -337,7 +337,7 @@ fn watch(context: &ShardContext, spectator: &Spectator) -> Result<(), RetryReaso
     };
     let recorded =
         context.placement.is_sampled(match_plan.key) && context.placement.records(spectator);
-    context.admit(BotSpec { match_plan, pass, visit: Some(visit), recorded, incarnation: 0 });
+    context.add_bot(BotSpec { match_plan, pass, visit: Some(visit), recorded, incarnation: 0 });
     Ok(())
 }
 

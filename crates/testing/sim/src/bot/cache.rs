@@ -4,10 +4,11 @@
 //! Until the faults end it also loses responses, cuts them
 //! short, flips their bits and mixes them up, and keeps some of those for a while.
 
-use crate::edge::{UNIX_S, ticket_keys};
-use crate::event_queue::ms;
-use crate::net::{Owner, Packet, Socket};
-use crate::sim::World;
+use crate::clock::{UNIX_S, ms};
+use crate::edge::ticket_keys;
+use crate::net::Packet;
+use crate::wire::{Owner, Socket};
+use crate::world::World;
 use ironfield_client::{ConnId, Fetch, Session};
 use ironfield_core_origin::{
     Answer, Effect, Origin, Refusal, Replay, Request, RequestId, TICK, ViewId,
@@ -28,13 +29,6 @@ pub fn pass(match_id: MatchId) -> Pass {
     let day = Duration::from_secs(86_400);
     let ticket = ironfield_core_origin::ticket(&ticket_keys(), match_id, UNIX_S, day);
     Pass { match_id, seat: None, ticket, edges: vec![], caches: vec![URL.into()] }
-}
-
-#[derive(Default)]
-pub struct Cache {
-    kept: BTreeMap<String, (Answer, Time)>,
-    /// Every file that an origin has called immutable.
-    immutable: BTreeMap<String, Vec<u8>>,
 }
 
 /// One viewer's way through the cache. It has origins of its own, so that many are compared.

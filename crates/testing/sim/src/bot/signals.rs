@@ -1,9 +1,9 @@
 //! A bot's signals. A cheat sends them past its SDK, whatever its rate, its pass or its seat allow.
 
-use super::{Behaviour, Bot};
-use crate::official::OfficialStep;
+use super::Bot;
 use crate::oracle::Party;
-use crate::sim::World;
+use crate::roles::{Behaviour, OfficialStep};
+use crate::world::World;
 use ironfield_protocol::SeatSet;
 use ironfield_protocol::client::Aside;
 use ironfield_protocol::signal::Recipients;

@@ -2,8 +2,8 @@
 //! sockets do, except that it never falls back to TLS.
 
 use crate::datagram::{Datagram, InFlight, Port, SECRET};
-use crate::machine::machine_of;
-use crate::sim::World;
+use crate::wire::machine_of;
+use crate::world::World;
 use ironfield_client::{ConnId, Effect, Session};
 use ironfield_protocol::Time;
 use ironfield_transport_udp::{Client, public_key};

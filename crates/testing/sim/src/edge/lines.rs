@@ -1,7 +1,7 @@
 //! Has the edge sample its players' lines, as the server's driver does.
 
 use super::{Client, EdgeDriver, TICK};
-use crate::machine::node;
+use crate::wire::node;
 use ironfield_core_edge::{ConnId, Reading};
 use ironfield_protocol::CellId;
 use ironfield_protocol::line::{Endpoint, SAMPLE_EVERY, Transport};

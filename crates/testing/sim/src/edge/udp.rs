@@ -3,15 +3,14 @@
 //! and the rest wait for [`Job::Transmit`].
 
 use super::{Client, EdgeDriver};
-use crate::datagram::{Datagram, InFlight, Port, SECRET};
-use crate::event_queue::ms;
-use crate::machine::{ProcessEvent, node};
+use crate::clock::ms;
+use crate::datagram::{Datagram, InFlight, Port};
+use crate::edge::udp_socket::UdpClient;
+use crate::events::ProcessEvent;
 use crate::net::MachineState;
-use crate::sim::World;
+use crate::world::World;
 use ironfield_core_edge::{ConnId, Job, SocketKind, Source};
-use ironfield_protocol::Time;
-use ironfield_transport_udp::{Batch, Caller, Ends, Event, Handle, Server, ServerConfig};
-use std::collections::{BTreeMap, VecDeque};
+use ironfield_transport_udp::{Batch, Caller, Ends, Event};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -30,42 +29,6 @@ const ALARM_MIN: Duration = ms(2);
 
 /// As in the server, a thread that has had work left over for this long is short of time.
 const BEHIND_AFTER: Duration = ms(500);
-
-pub struct Udp {
-    server: Server,
-    owners: BTreeMap<Handle, ConnId>,
-    pub(super) arrived: VecDeque<(Port, Vec<u8>)>,
-    /// The true time at which the driver will be woken for the transport's timers.
-    alarm_at: Time,
-    /// When the thread last had nothing left to do.
-    pub(super) caught_up_at: Time,
-}
-
-pub struct UdpClient {
-    handle: Handle,
-    unsent: Vec<u8>,
-    is_closing: bool,
-    is_blocked: bool,
-}
-
-impl Udp {
-    pub fn path(&self, client: &UdpClient) -> (Duration, u32, u16) {
-        self.server.path(client.handle)
-    }
-
-    pub fn new(machine: usize) -> Udp {
-        let (secrets, node) = (vec![SECRET], node(machine).0.into());
-        let config = ServerConfig { secrets, node, shard: 0, shards: 1, connections_max: 10_000 };
-        let server = Server::new(config).expect("there is a key");
-        Udp {
-            server,
-            owners: BTreeMap::new(),
-            arrived: VecDeque::new(),
-            alarm_at: Time::ZERO,
-            caught_up_at: Time::NEVER,
-        }
-    }
-}
 
 impl EdgeDriver {
     pub fn on_datagram(&mut self, from: Port, bytes: Vec<u8>, world: &mut World) {

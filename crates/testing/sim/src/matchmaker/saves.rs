@@ -1,34 +1,14 @@
 //! A matchmaker's part in suspending its match, or rewinding it while it plays on, and in making the fork.
 
 use super::{Matchmaker, MatchmakerState};
+use crate::matchmaker::saving::Saving;
 use crate::oracle::Inheritance;
-use crate::sim::{Sim, World};
-use ironfield_core_host::{Call, Reply, SaveCall};
+use crate::sim::Sim;
+use crate::world::World;
+use ironfield_core_host::Reply;
 use ironfield_protocol::api::{MatchStatus, Phase};
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::{MatchId, SeatSet, Time, TurnNumber};
-
-/// How a match gets its fork.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Saving {
-    Suspend,
-    /// The match plays on, and the fork has this many of its turns.
-    Rewind(TurnNumber),
-}
-
-impl Saving {
-    pub(super) fn call(self, id: MatchId) -> Call {
-        match self {
-            Saving::Suspend => save_call(id, SaveCall::Suspend),
-            Saving::Rewind(before) => save_call(id, SaveCall::ArchiveSnapshot { before }),
-        }
-    }
-}
-
-pub(super) fn save_call(id: MatchId, call: SaveCall) -> Call {
-    Call::Save(Needs::met_by(Format::NEWEST).expect("this build speaks format 2"), id, call)
-}
 
 impl Matchmaker {
     /// When the match was forked from its parent, or zero if it has none.

@@ -1,7 +1,7 @@
 //! Checks that each assignment and each input of the backend's is in exactly one turn, the one that the
 //! backend was told, and that a seat's occupants never overlap.
 
-use super::{Verdict, require};
+use super::verdict::{Verdict, require};
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::{PassGeneration, Seat, SeatSet, TurnNumber};
 use std::collections::BTreeMap;

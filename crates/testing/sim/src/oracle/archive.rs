@@ -3,57 +3,13 @@
 //! It goes by the writes that reached a folder or the bucket, and not by what a host believes.
 
 use super::Oracle;
+use crate::oracle::archived::{Part, Snapshot, Version};
 use bytes::Bytes;
 use ironfield_core_archive::{Batch, Content, Head, Name, Storage};
 use ironfield_core_host::Host;
 use ironfield_protocol::api::FeedEvent;
-use ironfield_protocol::{MatchId, MatchResult, TurnNumber};
-use std::collections::{BTreeMap, BTreeSet};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Part {
-    Replay,
-    Status,
-    /// The match's result or cut-off, in any batch of the results feed.
-    Event,
-}
-
-/// A match as it has ended, or with the number of turns at which it was cut off.
-type Version = (MatchId, Option<TurnNumber>);
-
-/// The machines that have written each part of each match, and the batches that are taken.
-#[derive(Default)]
-pub struct Archived {
-    holders: BTreeMap<(Version, Part), BTreeSet<usize>>,
-    batches: BTreeMap<Name, Bytes>,
-    /// The matches that are in a batch of which a host besides its writer has heard.
-    heard_of: BTreeSet<MatchId>,
-    results: BTreeMap<MatchId, Option<MatchResult>>,
-    without_replay: BTreeSet<MatchId>,
-    pub snapshots: BTreeMap<Name, Snapshot>,
-}
-
-/// A snapshot's packed bytes, the machines that have written them, and where.
-#[derive(Clone)]
-pub struct Snapshot(Bytes, BTreeSet<usize>, Storage);
-
-fn are_enough(machines: usize, storage: Storage) -> bool {
-    machines >= if storage == Storage::Bucket { 1 } else { 2 }
-}
-
-impl Archived {
-    fn is_safe(&self, version: Version, part: Part, storage: Storage) -> bool {
-        are_enough(self.holders.get(&(version, part)).map_or(0, BTreeSet::len), storage)
-    }
-
-    pub fn agreement(&self, id: MatchId) -> Option<ironfield_protocol::Agreement> {
-        self.results.get(&id)?.as_ref()?.agreement
-    }
-
-    pub fn is_snapshot_safe(&self, name: Name) -> bool {
-        self.snapshots.get(&name).is_some_and(|it| are_enough(it.1.len(), it.2))
-    }
-}
+use ironfield_protocol::{MatchId, TurnNumber};
+use std::collections::BTreeSet;
 
 impl Oracle {
     pub fn on_archive_write(

@@ -1,8 +1,8 @@
 //! Holds a client that no fault has touched to P12 (no missed deadlines elsewhere): any run of its
 //! turns must keep the rate within 5% and 250 ms, even while a crowd reconnects beside it.
 
-use super::{Verdict, require};
-use crate::event_queue::ms;
+use super::verdict::{Verdict, require};
+use crate::clock::ms;
 use crate::tally::Tally;
 use ironfield_protocol::{NodeId, Time};
 use std::time::Duration;

@@ -1,27 +1,17 @@
 //! Checks the evidence of divergences, and that a seat with a bug gets back in step and stays on the record.
 
-use super::{Oracle, Verdict, require};
-use crate::bot::Behaviour;
+use super::Oracle;
+use super::verdict::{Verdict, require};
+use crate::roles::Behaviour;
 use crate::scenario::Scenario;
 use ironfield_core_host::{Evidence, EvidenceId, EvidenceKind, EvidenceTask};
 use ironfield_core_room::check_snapshot;
 use ironfield_protocol::format::Format;
-use ironfield_protocol::{Agreement, MatchId, Seat, SeatSet, StateHash, Time, TurnNumber};
-use std::collections::BTreeSet;
+use ironfield_protocol::{Agreement, Seat, SeatSet, StateHash, Time, TurnNumber};
 use std::time::Duration;
 
 /// How long a postmortem and a reload may take once nothing fails.
 const SETTLED_WITHIN: Duration = Duration::from_secs(20);
-
-type Parts = Vec<(String, StateHash)>;
-
-#[derive(Default)]
-pub struct Postmortems {
-    given: BTreeSet<(usize, Seat, TurnNumber, StateHash, Parts)>,
-    archived: BTreeSet<(MatchId, EvidenceId)>,
-    /// The seat of the first match whose game has a bug, and when the faults end.
-    planted: Option<(Seat, Time)>,
-}
 
 impl Oracle {
     pub fn expect_postmortem(&mut self, scenario: &Scenario) {
@@ -32,6 +22,10 @@ impl Oracle {
             self.postmortems.planted =
                 seat.map(|it| (Seat(it as u8), Time::ZERO + scenario.heal_at));
         }
+    }
+
+    pub fn allow_postmortems(&mut self) {
+        self.postmortems.allowed_from.get_or_insert(self.now);
     }
 
     pub fn on_parts(
@@ -94,7 +88,8 @@ impl Oracle {
         };
         let had_time =
             model.closed(model.turns() - 1) - model.closed(told).max(healed_at) >= SETTLED_WITHIN;
-        if !had_time || !model.is_archived || self.may_have_forgotten(0) {
+        let is_too_early = self.postmortems.allowed_from.is_some_and(|at| model.closed(told) < at);
+        if !had_time || is_too_early || !model.is_archived || self.may_have_forgotten(0) {
             return Ok(());
         }
         for report in model.reports.iter().filter(|it| it.turn == turn) {

@@ -2,7 +2,7 @@
 //! and nothing else is flagged.
 
 use super::model::{MatchModel, Report};
-use super::{Verdict, require};
+use super::verdict::{Verdict, require};
 use crate::tally::Tally;
 use ironfield_protocol::{Seat, TurnNumber};
 use std::collections::BTreeMap;

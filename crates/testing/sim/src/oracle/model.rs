@@ -3,12 +3,13 @@
 
 use super::disks::Disks;
 use super::orders::Orders;
-use super::snapshots::{Served, Vouch};
-use super::{Verdict, Violation, require};
+use super::verdict::{Verdict, Violation, require};
 use ironfield_demo_game::World as Game;
+use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::{
-    InputSeq, Link, MatchId, MatchSpec, PassGeneration, Seat, SeatSet, StateHash, Time, TurnNumber,
+    Digest, InputSeq, Link, MatchId, MatchSpec, PassGeneration, Seat, SeatSet, StateHash, Time,
+    TurnNumber,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -283,5 +284,29 @@ impl MatchModel {
             let needed = (n + self.spec.spectator_delay_turns).min(self.turns() - 1);
             require("delay", self.closed(needed) <= at, || format!("turn {n} was watched too soon"))
         })
+    }
+}
+
+/// A claim, and the pass of the player who made it.
+pub struct Vouch {
+    pub seat: Seat,
+    pub generation: PassGeneration,
+    pub claim: SnapshotClaim,
+}
+
+/// A snapshot that a client received.
+#[derive(Clone, Copy)]
+pub struct Served {
+    pub turn: TurnNumber,
+    pub digest: Digest,
+    /// When the client began to ask for a snapshot.
+    pub asked_at: Time,
+    pub received_at: Time,
+}
+
+impl Served {
+    /// Whether this was asked for after `time`, so the servers must heed what had happened by then.
+    pub(super) fn comes_after(self, time: Time) -> bool {
+        self.asked_at > time
     }
 }

@@ -2,10 +2,8 @@
 //! holds, a result says what the seats said, and nobody comes back once the last player has left.
 
 use super::announcements::Announcements;
-use super::{Oracle, Verdict, require};
-use crate::official::OfficialStep;
+use super::verdict::{Verdict, require};
 use ironfield_core_host::{Announcement, Order};
-use ironfield_protocol::api::{MatchStatus, PauseCause};
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::{MatchResult, PassGeneration, Seat, SeatSet, Time, TurnNumber};
 use std::collections::BTreeMap;
@@ -14,11 +12,11 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub struct Orders {
     /// For each seat, the generation of passes according to the orders that have been answered.
-    answered: BTreeMap<Seat, PassGeneration>,
+    pub(super) answered: BTreeMap<Seat, PassGeneration>,
     /// The same according to the orders that have been sent, which may or may not be in force.
-    sent: BTreeMap<Seat, PassGeneration>,
+    pub(super) sent: BTreeMap<Seat, PassGeneration>,
     /// When the revocation of each seat's passes of each generation was answered.
-    revoked_at: BTreeMap<(Seat, PassGeneration), Time>,
+    pub(super) revoked_at: BTreeMap<(Seat, PassGeneration), Time>,
     /// How many turns the match has, for as long as a pause must hold.
     pub held_at: Option<TurnNumber>,
     /// How many orders to pause or resume the last answer showed.
@@ -107,7 +105,7 @@ impl Orders {
         })
     }
 
-    fn check_result(&self, result: &MatchResult, asked_at: Time) -> Verdict {
+    pub(super) fn check_result(&self, result: &MatchResult, asked_at: Time) -> Verdict {
         (0..).map(Seat).zip(&result.seats).try_for_each(|(seat, shown)| {
             let generation = shown.pass_generation;
             let forgotten = || format!("the revocation of seat {seat} was forgotten");
@@ -121,43 +119,5 @@ impl Orders {
             };
             require("result", is_true, || format!("seat {seat} said {said:?}, but shows {shown:?}"))
         })
-    }
-}
-
-impl Oracle {
-    pub fn on_order_answered(&mut self, room: usize, step: OfficialStep, status: &MatchStatus) {
-        let (orders, paused_by) = (&mut self.models[room].orders, status.room.paused_by);
-        let is_held = paused_by == Some(PauseCause::Official);
-        match step {
-            OfficialStep::Pause => orders.held_at = Some(status.room.turns),
-            OfficialStep::Remove(seat)
-            | OfficialStep::Reissue(seat)
-            | OfficialStep::Assign(seat, _) => {
-                orders.revoked_at.insert((seat, orders.generation(seat)), self.now);
-                orders.answered.insert(seat, orders.sent[&seat]);
-            }
-            _ => {}
-        }
-        orders.pause_orders = status.room.pause_orders;
-        let is_right = is_held == orders.held_at.is_some();
-        self.expect("pause", is_right, || format!("after {step:?} it is paused by {paused_by:?}"));
-        self.tally.add("orders obeyed", 1);
-        self.on_status(room, status, self.now);
-    }
-
-    /// Checks any status that a leader has given. It must show every order that had been answered
-    /// when it was asked for.
-    pub fn on_status(&mut self, room: usize, status: &MatchStatus, asked_at: Time) {
-        self.models[room].is_held = status.held;
-        if let Some(cut_off) = &status.cut_off {
-            return self.on_cut_off(room, cut_off);
-        }
-        let Some(result) = &status.result else { return };
-        // A revocation is in no turn, so it may be lost with the end of a log though no turn changes.
-        let answered_by = if self.may_have_forgotten(room) { Time::ZERO } else { asked_at };
-        let verdict = self.models[room].orders.check_result(result, answered_by);
-        self.judge(verdict);
-        let outcomes = result.seats.iter().filter(|seat| seat.outcome.is_some()).count();
-        self.tally.peak("outcomes in one result at most", outcomes as u64);
     }
 }

@@ -2,9 +2,9 @@
 //! (keeps the rate) and P11 (a slow player stalls nobody). It also checks P13 (late joiners catch
 //! up). These checks apply only to runs whose faults come one at a time.
 
-use super::{Verdict, require};
-use crate::event_queue::ms;
-use crate::overload::RECOVER_WITHIN;
+use super::verdict::{Verdict, require};
+use crate::clock::ms;
+use crate::load::RECOVER_WITHIN;
 use crate::scenario::FaultMode;
 use crate::tally::{self, Tally};
 use ironfield_protocol::Time;

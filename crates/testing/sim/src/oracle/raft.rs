@@ -9,8 +9,8 @@
 //! - A replica that takes part again has forgotten no vote, and no committed entry that it
 //!   acknowledged: P19 (stale nodes wait).
 
-use super::{Verdict, require};
-use crate::machine::node;
+use super::verdict::{Verdict, require};
+use crate::wire::node;
 use ironfield_core_host::inspect::{ActiveReplica, Entry, Kind, Log, Position, RaftMessage};
 use ironfield_protocol::{GroupId, NodeId};
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,7 +1,8 @@
 //! Checks suspensions and forks. A fork's clients are judged like any others, by the vouches that it has inherited.
 
 use super::Oracle;
-use super::snapshots::{self, Served, Vouch};
+use super::model::{Served, Vouch};
+use super::snapshots;
 use ironfield_core_archive::Name;
 use ironfield_protocol::api::{ArchivedSnapshot, MatchStatus, Relative};
 use ironfield_protocol::{MatchId, PassGeneration, SeatSet, Time, TurnNumber};

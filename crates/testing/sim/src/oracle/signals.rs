@@ -1,27 +1,13 @@
 //! Checks that a signal reaches only the present players of the seats that it is for, each at most once.
 
 use super::Oracle;
+use crate::oracle::records::{Party, SentSignal};
 use ironfield_client::Signal;
-use ironfield_protocol::{PassGeneration, Seat, SeatSet, Time};
+use ironfield_protocol::SeatSet;
 use std::time::Duration;
 
 /// A leader that has been deposed may pass signals on for this long, unaware of a revocation.
 const DEPOSED_FOR: Duration = Duration::from_secs(1);
-
-/// A client of a match. A spectator has no seat.
-#[derive(Clone, Copy, Debug)]
-pub struct Party {
-    pub room: usize,
-    pub seat: Option<Seat>,
-    pub generation: PassGeneration,
-}
-
-pub struct SentSignal {
-    from: Party,
-    at: Time,
-    /// The seats that it is for, and has not reached yet.
-    due: SeatSet,
-}
 
 impl Oracle {
     /// Notes a signal that is about to be sent, and returns its payload.

@@ -3,40 +3,16 @@
 
 use super::flags::PROMPT_TURNS;
 use super::model::MatchModel;
-use super::{Verdict, require};
+use super::verdict::{Verdict, require};
+use crate::oracle::model::{Served, Vouch};
 use crate::tally::Tally;
-use ironfield_protocol::client::SnapshotClaim;
-use ironfield_protocol::{Digest, PassGeneration, Seat, SeatSet, Time, TurnNumber};
+use ironfield_protocol::{Digest, Seat, SeatSet, Time, TurnNumber};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// How long a client may go on playing from a snapshot that has lost its backing. It is told ahead
 /// of the next turn, unless it is between connections or its edge is cut off from the leader.
 const TOLD_WITHIN: Duration = Duration::from_secs(5);
-
-/// A claim, and the pass of the player who made it.
-pub struct Vouch {
-    pub seat: Seat,
-    pub generation: PassGeneration,
-    pub claim: SnapshotClaim,
-}
-
-/// A snapshot that a client received.
-#[derive(Clone, Copy)]
-pub struct Served {
-    pub turn: TurnNumber,
-    pub digest: Digest,
-    /// When the client began to ask for a snapshot.
-    pub asked_at: Time,
-    pub received_at: Time,
-}
-
-impl Served {
-    /// Whether this was asked for after `time`, so the servers must heed what had happened by then.
-    fn comes_after(self, time: Time) -> bool {
-        self.asked_at > time
-    }
-}
 
 /// The vouches so far for these very bytes.
 fn vouches(model: &MatchModel, turn: TurnNumber, digest: Digest) -> impl Iterator<Item = &Vouch> {

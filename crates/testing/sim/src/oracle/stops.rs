@@ -1,37 +1,12 @@
 //! Checks that no match is held or cut off without need, and that a cut-off keeps only true turns.
 
-use super::{Oracle, require};
+use super::Oracle;
+use super::verdict::require;
+use crate::oracle::records::Causes;
 use crate::scenario::FaultMode;
 use crate::tally;
-use ironfield_core_host::inspect::{ActiveReplica, Incarnation};
-use ironfield_protocol::{CutOff, CutOffReason, GroupId};
-use std::collections::{BTreeMap, BTreeSet};
-
-/// What has happened that may stop a group.
-#[derive(Default)]
-pub struct Causes {
-    /// The hosts that have begun an incarnation or been called lost, since the cell was last whole.
-    pub unproven: BTreeSet<usize>,
-    incarnations: BTreeMap<usize, Incarnation>,
-    /// The term of each group's latest hold.
-    holds: BTreeMap<GroupId, u64>,
-    /// The groups that an operator has named in `accept-damage`.
-    pub given_up: BTreeSet<GroupId>,
-    /// The groups that have gone on from backups which no host could tell from current disks.
-    pub rolled_back: BTreeSet<GroupId>,
-}
-
-impl Causes {
-    pub fn has_run(&self, machine: usize) -> bool {
-        self.incarnations.contains_key(&machine)
-    }
-
-    pub fn on_incarnation(&mut self, machine: usize, incarnation: Incarnation) {
-        if self.incarnations.insert(machine, incarnation) != Some(incarnation) {
-            self.unproven.insert(machine);
-        }
-    }
-}
+use ironfield_core_host::inspect::ActiveReplica;
+use ironfield_protocol::{CutOff, CutOffReason};
 
 impl Oracle {
     /// Checks that a hold is called for only while two hosts cannot prove their disks. So no single

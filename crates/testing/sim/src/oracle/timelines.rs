@@ -1,8 +1,9 @@
 //! Checks the timeline that goes to the archive with a match, against the times at which its turns were written.
 
+use super::Oracle;
 use super::model::MatchModel;
-use super::{Oracle, Verdict, require};
-use crate::edge::UNIX_S;
+use super::verdict::{Verdict, require};
+use crate::clock::UNIX_S;
 use crate::scenario::FaultMode;
 use ironfield_core_host::timeline::data::{Cause, Timeline};
 use ironfield_protocol::{MatchId, Time};

@@ -1,6 +1,6 @@
 //! Packets that leave together, sealed where the socket will read them.
 
-use super::Ends;
+use super::interface::Ends;
 use std::ops::Range;
 
 /// Outgoing packets, end to end in one buffer.

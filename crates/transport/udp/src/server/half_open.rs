@@ -4,7 +4,7 @@
 //! Anybody can forge a first packet, so everything here is bounded. Beyond a low bound a client
 //! must first echo a cookie, which shows that it receives at its address.
 
-use super::Ends;
+use super::interface::Ends;
 use crate::cipher::Cipher;
 use crate::wire::{ConnectionId, HandshakeRequest, HandshakeResponse};
 use ironfield_protocol::Time;

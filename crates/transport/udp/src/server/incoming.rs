@@ -1,12 +1,15 @@
 //! What a server does with an incoming packet. Those for which it has no keys go on to
 //! `unauthenticated`.
 
-use super::pacer::Witnesses;
+use super::Server;
+use super::interface::Ends;
+use super::pacer::LossShares;
+use super::table::Connection;
 use super::unauthenticated::Wanted;
-use super::{Connection, Ends, Server};
 use crate::Closed;
-use crate::channel::{Channel, Side};
+use crate::channel::Channel;
 use crate::cipher::Direction;
+use crate::ends::Side;
 use crate::loss::Losses;
 use crate::wire::{Body, ConnectionId, Form, Packet};
 use ironfield_protocol::{Time, frame};
@@ -72,7 +75,7 @@ impl Server {
             Some((slot, cipher.decrypt(number, ciphertext, &mut self.plaintext)?.len()))
         } else if let Some(pending) = self.half_open.get_mut(id) {
             let len = pending.cipher.decrypt(number, ciphertext, &mut self.plaintext)?.len();
-            Some((self.admit(now, id)?, len))
+            Some((self.accept(now, id)?, len))
         } else {
             // A connection of another shard may well be alive, so it must not be reset.
             if id[0] == self.config.shard || id[0] >= self.config.shards {
@@ -84,7 +87,7 @@ impl Server {
 
     /// Opens a connection whose client has used its keys. That proves that the client received the
     /// response at the address which it gave.
-    fn admit(&mut self, now: Time, id: ConnectionId) -> Option<usize> {
+    fn accept(&mut self, now: Time, id: ConnectionId) -> Option<usize> {
         let pending = self.half_open.take(id)?;
         if self.connections.len() >= self.config.connections_max {
             self.reply(pending.ends, Packet::Reset(self.tokens.reset(id)));
@@ -96,7 +99,7 @@ impl Server {
             moves: 0,
             cipher: pending.cipher,
             channel: Channel::new(now, Side::Server, now - pending.made),
-            witnesses: Witnesses::default(),
+            loss_shares: LossShares::default(),
             owner: 0,
             announced: false,
             in_events: false,
@@ -122,7 +125,7 @@ impl Server {
         let connection = &mut self.connections[slot];
         let (owner, has_owner) = (connection.owner, connection.announced && !connection.released);
         let offer = |bytes: &[u8]| has_owner && offer(owner, bytes);
-        let Connection { id, ends, moves, channel, cipher, witnesses, .. } = connection;
+        let Connection { id, ends, moves, channel, cipher, loss_shares, .. } = connection;
         let unread = channel.readable().len();
         let losses = match Body::parse(&self.plaintext[..len]) {
             Some((Body::Response(response), _)) => {
@@ -139,7 +142,7 @@ impl Server {
             }
         };
         if !channel.is_with_a_stranger() {
-            self.pacer.note_losses(now, witnesses, losses);
+            self.pacer.note_losses(now, loss_shares, losses);
             self.packets_of_clients += 1;
         }
         if from != *ends && number == cipher.newest() && self.replies.len() < REPLIES_MAX {

@@ -3,7 +3,9 @@
 mod alarms;
 mod batch;
 mod half_open;
+mod handshakes;
 mod incoming;
+pub(crate) mod interface;
 mod outages;
 mod pacer;
 mod prefetch;
@@ -13,18 +15,18 @@ mod tokens;
 mod unauthenticated;
 
 use crate::Closed;
-use crate::channel::Channel;
-use crate::cipher::{self, Cipher, Direction, Scratch};
+use crate::cipher::{self, Direction, Scratch};
 use crate::wire::{self, ConnectionId, KeyHint, PACKET_MAX};
 use alarms::Alarms;
 use half_open::HalfOpenConnections;
+use interface::{Ends, Event, Handle, ServerConfig};
 use ironfield_protocol::Time;
-use pacer::{Pacer, Witnesses};
+use pacer::Pacer;
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::Duration;
-use table::Table;
+use table::{Connection, Table};
 use tokens::Tokens;
 use unauthenticated::Unauthenticated;
 
@@ -48,72 +50,6 @@ const PACKETS_PER_REPLY: u32 = 8;
 /// Under a limit, only as many of the newest replies are kept as can be sent in this time. A client
 /// has asked again by then, and behind a queue of stale replies no handshake would finish in time.
 const REPLY_WAIT_MAX: Duration = Duration::from_millis(200);
-
-/// The keys and limits of a [`Server`].
-pub struct ServerConfig {
-    /// The private keys that clients may address. There must be at least one.
-    pub secrets: Vec<[u8; 32]>,
-    /// A number that differs between servers with the same keys, and stays the same after a
-    /// restart.
-    pub node: u64,
-    /// This server's number, from 0, among the shards that share one port. Each shard must be given
-    /// the packets that carry its number: see [`ROUTED_KIND`](crate::ROUTED_KIND).
-    pub shard: u8,
-    /// How many servers share the port.
-    pub shards: u8,
-    /// The most connections that this server holds at once.
-    pub connections_max: usize,
-}
-
-/// The two ends of a packet's path.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Ends {
-    /// The client's address and port.
-    pub client: SocketAddr,
-    /// The address that the client dialled, if the server's socket has several. Answers must leave
-    /// from it, since a client or its NAT drops a packet from any other.
-    pub server: Option<IpAddr>,
-}
-
-impl From<SocketAddr> for Ends {
-    fn from(client: SocketAddr) -> Ends {
-        Ends { client, server: None }
-    }
-}
-
-/// Names a connection from [`Event::Opened`] until it is given to [`Server::close`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Handle(pub usize);
-
-/// Something that has happened to one of a server's connections.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Event {
-    /// The connection is new. It may have bytes to read already.
-    Opened(Handle),
-    /// The connection has more to read, or has room again after a short write, or has closed.
-    Ready(Handle),
-}
-
-/// Its fields are in this order so that sending touches only those before `id`.
-#[repr(C, align(64))]
-struct Connection {
-    /// The last address at which the client has proved that it receives. Data goes nowhere else.
-    ends: Ends,
-    owner: u32,
-    /// Whether [`Event::Opened`] has been reported.
-    announced: bool,
-    in_events: bool,
-    in_senders: bool,
-    wants_room: bool,
-    /// The application has closed it, and no longer knows its handle.
-    released: bool,
-    channel: Channel,
-    cipher: Cipher,
-    id: ConnectionId,
-    /// How often the address has changed. A challenge includes it, so that none can be replayed.
-    moves: u64,
-    witnesses: Witnesses,
-}
 
 /// A connection that has sent one packet and has more to send.
 struct Bulk {

@@ -7,7 +7,7 @@
 //! `journal/congestion.md` has the measurements behind the constants.
 
 use super::outages::{LastPassed, Outages};
-use super::shared_loss::{Overload, SharedLoss, Witness};
+use super::shared_loss::{LossShare, Overload, SharedLoss};
 use crate::loss::Losses;
 use crate::redundancy::Supply;
 use ironfield_protocol::Time;
@@ -57,11 +57,11 @@ const BELIEVED_AFTER: Duration = Duration::from_secs(1);
 
 /// One connection's part in the evidence of congestion.
 #[derive(Default)]
-pub struct Witnesses {
+pub struct LossShares {
     /// When it first gave any.
     since: Option<Time>,
-    inbound: Witness,
-    outbound: Witness,
+    inbound: LossShare,
+    outbound: LossShare,
     passed_in: LastPassed,
     passed_out: LastPassed,
 }
@@ -114,19 +114,19 @@ impl Pacer {
         self.tokens -= 1.0;
     }
 
-    pub fn note_losses(&mut self, now: Time, witnesses: &mut Witnesses, losses: Losses) {
+    pub fn note_losses(&mut self, now: Time, loss_shares: &mut LossShares, losses: Losses) {
         // A new connection's packets still show that there is no outage.
-        let is_believed = now - *witnesses.since.get_or_insert(now) >= BELIEVED_AFTER;
-        if let Some(loss) = self.outages_in.sift(&mut witnesses.passed_in, losses.inbound)
+        let is_believed = now - *loss_shares.since.get_or_insert(now) >= BELIEVED_AFTER;
+        if let Some(loss) = self.outages_in.sift(&mut loss_shares.passed_in, losses.inbound)
             && is_believed
         {
-            self.inbound.note(now, &mut witnesses.inbound, loss);
+            self.inbound.note(now, &mut loss_shares.inbound, loss);
         }
-        if let Some(loss) = self.outages_out.sift(&mut witnesses.passed_out, losses.outbound)
+        if let Some(loss) = self.outages_out.sift(&mut loss_shares.passed_out, losses.outbound)
             && is_believed
             && self.cut.is_none_or(|cut| loss.since >= cut.at + CUT_SHOWS_AFTER)
         {
-            self.outbound.note(now, &mut witnesses.outbound, loss);
+            self.outbound.note(now, &mut loss_shares.outbound, loss);
         }
     }
 

@@ -1,6 +1,8 @@
 //! Works on many connections in a row, and loads their memory ahead of that.
 
-use super::{Batch, Connection, Ends, Handle, Server};
+use super::interface::{Ends, Handle};
+use super::table::Connection;
+use super::{Batch, Server};
 use crate::wire::Packet;
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::Time;

@@ -42,7 +42,7 @@ const QUEUEING_MAX: Duration = Duration::from_millis(200);
 
 /// One connection's part in the samples.
 #[derive(Default)]
-pub struct Witness {
+pub struct LossShare {
     /// When the last sample that it had a part in began, and how many packets it supplied.
     sample: Option<Time>,
     packets: f64,
@@ -104,26 +104,26 @@ impl Default for SharedLoss {
 }
 
 impl SharedLoss {
-    pub fn note(&mut self, now: Time, witness: &mut Witness, loss: Loss) {
+    pub fn note(&mut self, now: Time, share: &mut LossShare, loss: Loss) {
         let sample = &mut self.sample;
         if loss.missed > 0 {
-            witness.hit_until = now + HIT_FOR;
+            share.hit_until = now + HIT_FOR;
         }
-        if witness.sample.replace(sample.began) != Some(sample.began) {
-            (witness.packets, witness.was_timed) = (0.0, false);
+        if share.sample.replace(sample.began) != Some(sample.began) {
+            (share.packets, share.was_timed) = (0.0, false);
             sample.clients += 1;
-            sample.clients_hit += u32::from(now < witness.hit_until);
+            sample.clients_hit += u32::from(now < share.hit_until);
         }
         // A late packet takes back a miss, and needs room although it adds no packet.
         let size = f64::from(loss.packets.max(loss.missed.unsigned_abs()).max(1));
-        let weight = ((PACKETS_PER_CLIENT_MAX - witness.packets) / size).clamp(0.0, 1.0);
-        witness.packets += weight * size;
+        let weight = ((PACKETS_PER_CLIENT_MAX - share.packets) / size).clamp(0.0, 1.0);
+        share.packets += weight * size;
         sample.packets += weight * f64::from(loss.packets);
         sample.missed += weight * f64::from(loss.missed);
         if let Some(queueing) = loss.queueing {
             sample.timed += weight * size;
             sample.queueing += weight * size * queueing.min(QUEUEING_MAX).as_secs_f64();
-            if !std::mem::replace(&mut witness.was_timed, true) {
+            if !std::mem::replace(&mut share.was_timed, true) {
                 let extra = queueing.saturating_sub(QUEUE_FELT).as_secs_f64();
                 sample.clients_timed += 1;
                 sample.clients_delayed += u32::from(extra > self.usual_queueing);
@@ -183,9 +183,9 @@ mod tests {
                 missed: (index % 4 == 0).into(),
                 queueing: None,
             };
-            shared.note(now, &mut Witness::default(), loss);
+            shared.note(now, &mut LossShare::default(), loss);
         }
-        for mut liar in std::iter::repeat_with(Witness::default).take(liars) {
+        for mut liar in std::iter::repeat_with(LossShare::default).take(liars) {
             let lie = Loss { since: now, passed_at: now, packets: 13, missed: 13, queueing: None };
             (0..1000).for_each(|_| shared.note(now, &mut liar, lie));
         }
@@ -216,7 +216,7 @@ mod tests {
             queueing: Some(QUEUEING_MAX),
         };
         for loss in [truth; 300].into_iter().chain(vec![lie; liars]) {
-            shared.note(now, &mut Witness::default(), loss);
+            shared.note(now, &mut LossShare::default(), loss);
         }
         shared.judge(now, is_bottleneck_known).is_some()
     }
@@ -232,7 +232,7 @@ mod tests {
     fn a_known_bottlenecks_filling_queue_does_not_wait_for_a_whole_sample() {
         let (mut shared, now) = (SharedLoss::default(), Time::ZERO + SAMPLE_AGE_MIN);
         let run = Loss { packets: 5, queueing: Some(2 * QUEUE_FILLING), ..Loss::default() };
-        (0..50).for_each(|_| shared.note(now, &mut Witness::default(), run));
+        (0..50).for_each(|_| shared.note(now, &mut LossShare::default(), run));
         assert!(shared.judge(now, false).is_none() && shared.judge(now, true).is_some());
     }
 }

@@ -1,7 +1,11 @@
 //! A server's connections, by slot. Unlike a `Slab`, it gives an entry's address without reading the entry,
 //! which is what a prefetch needs.
 
-use super::Connection;
+use crate::channel::Channel;
+use crate::cipher::Cipher;
+use crate::server::interface::Ends;
+use crate::server::pacer::LossShares;
+use crate::wire::ConnectionId;
 use std::ops::{Index, IndexMut};
 
 /// Room that is never used is never resident, but it does take addresses.
@@ -55,4 +59,25 @@ impl IndexMut<usize> for Table {
     fn index_mut(&mut self, slot: usize) -> &mut Connection {
         self.get_mut(slot).expect("the slot is in use")
     }
+}
+
+/// Its fields are in this order so that sending touches only those before `id`.
+#[repr(C, align(64))]
+pub(super) struct Connection {
+    /// The last address at which the client has proved that it receives. Data goes nowhere else.
+    pub(super) ends: Ends,
+    pub(super) owner: u32,
+    /// Whether [`Event::Opened`] has been reported.
+    pub(super) announced: bool,
+    pub(super) in_events: bool,
+    pub(super) in_senders: bool,
+    pub(super) wants_room: bool,
+    /// The application has closed it, and no longer knows its handle.
+    pub(super) released: bool,
+    pub(super) channel: Channel,
+    pub(super) cipher: Cipher,
+    pub(super) id: ConnectionId,
+    /// How often the address has changed. A challenge includes it, so that none can be replayed.
+    pub(super) moves: u64,
+    pub(super) loss_shares: LossShares,
 }

@@ -29,13 +29,13 @@ pub struct Places {
 }
 
 impl Places {
-    /// Takes the open cells of `region`, in the order given. If there is none it takes others, which say why not.
+    /// Takes the open cells of `region`, in the ranking given. If there is none it takes others, which say why not.
     pub fn new<'a>(
-        order: impl Iterator<Item = &'a KnownCell<'a>> + Clone,
+        ranking: impl Iterator<Item = &'a KnownCell<'a>> + Clone,
         region: &str,
         now: Time,
     ) -> Places {
-        let near = order.filter(|it| it.region() == region);
+        let near = ranking.filter(|it| it.region() == region);
         let best = near.clone().map(|it| it.state).min();
         let cells = near.filter(|it| Some(it.state) == best).take(CELLS_TRIED_MAX);
         Places { cells: cells.map(|it| it.id).collect(), attempt: 0, began: now }

@@ -83,8 +83,8 @@ impl Cluster {
         self.keys.keys().copied().collect()
     }
 
-    /// The key's order of the cells that run.
-    fn order(&self, key: u32) -> Vec<CellId> {
+    /// The key's ranking of the cells that run.
+    fn ranking(&self, key: u32) -> Vec<CellId> {
         let mut cells = self.running();
         cells.sort_by_key(|&cell| idempotency::rank(digest(key), cell));
         cells
@@ -131,7 +131,7 @@ impl Cluster {
             }
             &Call::Claim { key, request, candidate } => keys.claim(key, request, candidate, now_s),
             Call::ClaimAtHome { asking, candidate, asked } => {
-                keys.claim_in_order(asking, *candidate, asked, now_s)
+                keys.claim_in_ranking(asking, *candidate, asked, now_s)
             }
             Call::FindKey(asking) => {
                 self.searches += u32::from(cell != asking.home);
@@ -159,10 +159,10 @@ impl Cluster {
         keys.map(|key| self.run(wanted(key), "").expect("a create failed")).collect()
     }
 
-    /// Checks that just those creates fail for which `needed` gives a dead cell, from the key's order.
+    /// Checks that just those creates fail for which `needed` gives a dead cell, from the key's ranking.
     fn assert_creates_need(&mut self, needed: impl Fn(&[CellId]) -> &[CellId]) {
         for key in 1000..1300 {
-            let must_fail = needed(&self.order(key)).iter().any(|it| self.dead.contains(it));
+            let must_fail = needed(&self.ranking(key)).iter().any(|it| self.dead.contains(it));
             assert_eq!(self.run(wanted(key), "").is_none(), must_fail, "key {key}");
         }
     }
@@ -198,9 +198,9 @@ fn a_new_cell_asks_only_a_keys_former_home() {
     cluster.dead.insert(CellId(3));
     cluster.add("");
     cluster.introduce_all();
-    cluster.assert_creates_need(|order| &order[..if order[0] == CellId(8) { 2 } else { 1 }]);
-    let moved = (1000..1300).filter(|&key| cluster.order(key)[0] == CellId(8));
-    let answered = moved.filter(|&key| cluster.order(key)[1] != CellId(3));
+    cluster.assert_creates_need(|ranking| &ranking[..if ranking[0] == CellId(8) { 2 } else { 1 }]);
+    let moved = (1000..1300).filter(|&key| cluster.ranking(key)[0] == CellId(8));
+    let answered = moved.filter(|&key| cluster.ranking(key)[1] != CellId(3));
     assert_eq!(cluster.searches as usize, answered.count());
 }
 
@@ -212,7 +212,7 @@ fn after_a_retirement_a_create_needs_only_its_keys_home() {
     cluster.create(0..300);
     cluster.dead.insert(CellId(3));
     cluster.set(0, CellState::Retired);
-    cluster.assert_creates_need(|order| &order[..1]);
+    cluster.assert_creates_need(|ranking| &ranking[..1]);
     assert_eq!(cluster.searches, 0);
 }
 

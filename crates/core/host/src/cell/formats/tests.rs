@@ -38,7 +38,7 @@ fn context() -> Context {
 /// A log with this checkpoint, and these commands committed after it.
 fn log(state: Vec<u8>, commands: &[Vec<u8>]) -> Log {
     let members = members();
-    let (at, state) = (Position::FOUNDING, state.into());
+    let (at, state) = (Position::BOOTSTRAP, state.into());
     let checkpoint = Checkpoint {
         tablets: Vec::new(),
         at,

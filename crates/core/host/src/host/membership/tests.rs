@@ -35,7 +35,7 @@ fn hear(host: &mut Host, message: GroupMessage) {
 /// Has host 2 invite the host to a new group, and returns whether it then holds that group.
 fn joins(host: &mut Host) -> bool {
     let incarnation = host.cx.wal.notes.incarnation();
-    let founders = Members::founders([2, 1, 3].map(|id| (NodeId(id), incarnation)));
+    let founders = Members::initial([2, 1, 3].map(|id| (NodeId(id), incarnation)));
     hear(host, GroupMessage::Invite(founders));
     host.replicas.get(GROUP).is_some()
 }
@@ -74,7 +74,7 @@ fn a_damaged_segment_is_not_deleted_while_a_compaction_is_writing() {
         group.state.enter_term(1);
         let (consensus, state) = (&group.consensus, &group.state);
         let compacted = Compacted { number: id.number, blocks: Vec::new() };
-        group.compaction.begin(Position::FOUNDING, compacted, consensus, state, format, cx);
+        group.compaction.begin(Position::BOOTSTRAP, compacted, consensus, state, format, cx);
     });
     host.cx.segments.on_stored(id);
     host.on_segment_damaged(id);
@@ -83,9 +83,9 @@ fn a_damaged_segment_is_not_deleted_while_a_compaction_is_writing() {
 
 #[test]
 fn a_dismissal_counts_only_if_it_is_later_than_the_invitation() {
-    let in_term = |term| log(Position::FOUNDING, &[term]);
+    let in_term = |term| log(Position::BOOTSTRAP, &[term]);
     assert!(is_dropped(in_term(2), None, at(2, 5)));
-    assert!(!is_dropped(in_term(2), None, Position::FOUNDING));
+    assert!(!is_dropped(in_term(2), None, Position::BOOTSTRAP));
 }
 
 #[test]
@@ -93,7 +93,7 @@ fn a_damaged_replica_stays_if_its_lost_entries_may_have_invited_it_again() {
     for (last, is_out) in [(at(2, 5), true), (at(2, 6), false)] {
         let extent = Extent { term: 2, last, ..Extent::default() };
         let damage = Damage { extent, ..Damage::default() };
-        assert_eq!(is_dropped(log(Position::FOUNDING, &[2]), Some(damage), at(2, 5)), is_out);
+        assert_eq!(is_dropped(log(Position::BOOTSTRAP, &[2]), Some(damage), at(2, 5)), is_out);
     }
 }
 

@@ -15,7 +15,7 @@ impl Consensus {
         let id = follower.0.into();
         let Some(next) = self.node.raft.prs().get(id).map(|it| it.next_idx) else { return };
         let is_paced = self.is_paced(follower, next, cx);
-        let budget = cx.catch_up.entry(follower).or_default();
+        let budget = cx.budgets.catch_up.entry(follower).or_default();
         let progress = self.node.raft.mut_prs().get_mut(id).expect("it was there just now");
         if !is_paced {
             budget.release(self.group);
@@ -42,7 +42,7 @@ impl Consensus {
             Body::Command(command) => command.len(),
             Body::Members(_) | Body::LossAccepted(_) => 0,
         });
-        cx.catch_up.entry(follower).or_default().charge(cx.now, bytes.sum());
+        cx.budgets.catch_up.entry(follower).or_default().charge(cx.now, bytes.sum());
     }
 
     /// Whether the entries from `next` on must wait for the budget: they are old, this leader still

@@ -26,7 +26,7 @@ pub fn entries(first: u64, terms: &[u64]) -> Vec<Entry> {
 
 /// Hosts 1 to 3, invited under no real incarnation.
 pub fn members() -> Members {
-    Members::founders([1, 2, 3].map(|host| (NodeId(host), Default::default())))
+    Members::initial([1, 2, 3].map(|host| (NodeId(host), Default::default())))
 }
 
 /// A log of hosts 1 to 3 with entries of these terms after `checkpoint`, none of them committed.
@@ -79,7 +79,7 @@ impl Rig {
     /// Makes host `me` a follower, with entries of these terms from index 2 on.
     pub fn follower(me: u32, terms: &[u64]) -> Rig {
         let mut cx = context(me);
-        let consensus = Consensus::new(GROUP, log(Position::FOUNDING, terms), &mut cx);
+        let consensus = Consensus::new(GROUP, log(Position::BOOTSTRAP, terms), &mut cx);
         let (jobs, strays, sent) = Default::default();
         let mut rig = Rig { consensus, cx, disk_is_stalled: false, jobs, strays, sent, written: 0 };
         rig.settle();

@@ -2,6 +2,7 @@
 //! cell would not miss until the first had failed too.
 
 use crate::cell::status::Status;
+use crate::context::clocks::OwnStalls;
 use crate::group::command::Command;
 use crate::raft::consensus::rig::{GROUP, Rig, at, entries, log, message};
 use crate::raft::members::Change;
@@ -105,7 +106,7 @@ fn impossible_messages_change_nothing() {
 fn followers_stand_one_after_another_when_their_leader_falls_silent() {
     for (me, draining, stands_after) in [(2, false, 370), (3, false, 470), (2, true, 970)] {
         let mut rig = Rig::follower(me, &[]);
-        rig.cx.draining = draining;
+        rig.cx.condition.draining = draining;
         rig.wait_ms(200);
         rig.hear(1, heartbeat(2, 1));
         rig.hear(5 - me, heartbeat(1, 1));
@@ -214,7 +215,7 @@ fn a_candidate_whose_requests_still_wait_for_its_disk_does_not_stand_again() {
 fn a_host_that_should_not_lead_ignores_a_handover() {
     for draining in [false, true] {
         let mut rig = Rig::follower(2, &[]);
-        rig.cx.draining = draining;
+        rig.cx.condition.draining = draining;
         rig.hear(1, heartbeat(2, 1));
         rig.hear(1, message(Kind::TakeOver, 2, at(0, 0)));
         assert_eq!(rig.take(Kind::AskVote).is_empty(), draining);
@@ -247,7 +248,7 @@ fn a_leader_hears_from_a_majority_only_while_one_has_just_answered() {
     assert!(!rig.consensus.hears_from_a_majority(&rig.cx), "that answer was to an earlier leader");
     rig.hear(2, saved_up_to(2));
     assert!(rig.consensus.hears_from_a_majority(&rig.cx));
-    rig.cx.unsure_until = rig.cx.now + std::time::Duration::from_millis(1);
+    rig.cx.own_stalls = OwnStalls::new(rig.cx.now + std::time::Duration::from_millis(1));
     assert!(!rig.consensus.hears_from_a_majority(&rig.cx), "this process has just stood still");
 }
 
@@ -279,7 +280,7 @@ fn a_restarted_follower_is_probed_from_the_end_of_the_log_however_busy_the_leade
 fn a_leader_that_stood_still_hears_its_followers_before_it_gives_them_up() {
     let mut rig = Rig::leader();
     rig.cx.now += Duration::from_secs(5);
-    rig.cx.unsure_until = rig.cx.now + Duration::from_millis(150);
+    rig.cx.own_stalls = OwnStalls::new(rig.cx.now + Duration::from_millis(150));
     rig.wait_ms(149);
     assert!(rig.consensus.is_leader());
     rig.wait_ms(1);
@@ -420,7 +421,7 @@ fn a_follower_that_is_far_behind_is_sent_old_entries_a_few_at_a_time() {
 fn old_entries_wait_for_another_groups_unless_the_follower_is_needed_for_a_majority() {
     for is_other_alive in [true, false] {
         let mut rig = leader_with_a_straggler();
-        let budget = rig.cx.catch_up.entry(NodeId(3)).or_default();
+        let budget = rig.cx.budgets.catch_up.entry(NodeId(3)).or_default();
         budget.charge(rig.cx.now, 8 << 20);
         let ms = catch_up(&mut rig, is_other_alive).len();
         assert!(if is_other_alive { ms > 2000 } else { ms < 600 }, "{ms}");

@@ -18,8 +18,8 @@ fn invited() -> Incarnation {
     Incarnation::default().successor(0)
 }
 
-fn founders() -> Members {
-    Members::founders(MEMBERS.map(|host| (NodeId(host), invited())))
+fn members() -> Members {
+    Members::initial(MEMBERS.map(|host| (NodeId(host), invited())))
 }
 
 /// A host that has lost its disk.
@@ -36,8 +36,8 @@ fn holder(has_taken_part: bool) -> Answer {
     let holding = Holding {
         term: 2,
         last: at(2, 10),
-        members: founders(),
-        committed_voters: founders().voters,
+        members: members(),
+        committed_voters: members().voters,
         lineage: Default::default(),
         has_taken_part,
         is_active: has_taken_part,

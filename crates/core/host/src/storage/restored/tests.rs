@@ -37,7 +37,7 @@ fn log_from(start: Position) -> Log {
     Log::from_image(Image { hard_state, checkpoint, entries: Vec::new() }).unwrap()
 }
 
-/// A host's log with one batch for each record. Batch 0 has `IDLE`, and batch 1 founds `GROUP`.
+/// A host's log with one batch for each record. Batch 0 has `IDLE`, and batch 1 bootstraps `GROUP`.
 struct Disk {
     wal: Wal,
     log: Log,
@@ -48,7 +48,7 @@ struct Disk {
 impl Disk {
     /// Batch `n` holds entry `n` of term 2, from 2 to `last`.
     fn with_entries_to(last: u64) -> Disk {
-        let log = log_from(Position::FOUNDING);
+        let log = log_from(Position::BOOTSTRAP);
         let mut disk = Disk { wal: Wal::default(), log, batches: Vec::new() };
         for group in [IDLE, GROUP] {
             disk.wal.base(Time::ZERO, group, &disk.log);
@@ -135,7 +135,7 @@ fn a_loss_with_no_summary_leaves_doubt_until_the_next_record_or_inventory() {
     assert_eq!(disk.batches.len(), 8, "an idle host writes no second inventory");
     assert!(disk.read(IDLE, &[3, 4]).1.is_none());
     let (log, damage) = disk.read(IDLE, &[0, 1]);
-    assert_eq!((log.is_none(), damage.unwrap().extent.last), (true, Position::FOUNDING));
+    assert_eq!((log.is_none(), damage.unwrap().extent.last), (true, Position::BOOTSTRAP));
 }
 
 #[test]
@@ -231,7 +231,7 @@ fn a_later_checkpoint_bridges_a_hole_and_an_earlier_one_is_preferred() {
     let bridged = assemble([disk.read(GROUP, &[3]), later()]).unwrap();
     assert_eq!((bridged.checkpoint.at, bridged.last()), (at(2, 5), at(2, 8)));
     let whole = assemble([disk.read(GROUP, &[]), later()]).unwrap();
-    assert_eq!((whole.checkpoint.at, whole.last()), (Position::FOUNDING, at(2, 8)));
+    assert_eq!((whole.checkpoint.at, whole.last()), (Position::BOOTSTRAP, at(2, 8)));
     assert_eq!(whole.hard_state.commit, 1, "a commit index may belong to another branch");
 }
 
@@ -295,8 +295,8 @@ fn a_log_is_proven_current_only_if_it_is_whole_and_reaches_the_marker() {
 #[test]
 fn a_checkpoint_says_how_far_its_group_had_come() {
     let (_, damage) = Disk::with_entries_to(3).read(IDLE, &[2, 3]);
-    let founded = Extent::of(&log_from(Position::FOUNDING));
-    assert_eq!(damage.unwrap().extent, Extent { open_ended: true, ..founded });
+    let bootstrapped = Extent::of(&log_from(Position::BOOTSTRAP));
+    assert_eq!(damage.unwrap().extent, Extent { open_ended: true, ..bootstrapped });
 }
 
 #[test]

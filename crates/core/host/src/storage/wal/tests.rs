@@ -12,7 +12,7 @@ fn second(count: u64) -> Time {
 
 fn log() -> Log {
     let members = Members { voters: vec![NodeId(1)], ..Members::default() };
-    let (at, (segments, state)) = (Position::FOUNDING, Default::default());
+    let (at, (segments, state)) = (Position::BOOTSTRAP, Default::default());
     let checkpoint = Checkpoint {
         at,
         members,

@@ -1,6 +1,10 @@
 use super::*;
-use crate::http::key_shares::{KeyShares, Resource};
+use crate::http::caller::KEPT_RATION;
+use crate::limits::{KeyShares, Resource};
 use futures_util::FutureExt;
+use ironfield_server_net::Keys;
+use std::future::poll_fn;
+use std::sync::atomic::AtomicUsize;
 
 #[tokio::test]
 async fn a_kept_connection_gives_the_others_their_turn_too() {

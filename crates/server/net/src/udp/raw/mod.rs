@@ -4,16 +4,19 @@
 //! changes. A packet whose way is not known, or is not plain Ethernet, is left to the socket.
 
 mod device;
+mod frame;
 mod kernel;
+mod routes;
 mod watcher;
 mod xdp;
 
 use super::Sender;
-use device::{Device, Frame};
+use device::Device;
+use frame::Frame;
 use ironfield_protocol::Time;
 use ironfield_transport_udp::{Batch, Outgoing};
-use kernel::{Link, Mac, Neighbour, Path};
-use slab::Slab;
+use kernel::Path;
+use routes::{Interface, Route, Routes};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -22,36 +25,6 @@ use std::time::Duration;
 /// The kernel checks that a neighbour is still there only while it has packets for it. So the socket sends one to each
 /// hop this often.
 const CHECK_HOP_EVERY: Duration = Duration::from_secs(1);
-
-/// What the sender and its watcher share.
-#[derive(Default)]
-struct Routes {
-    paths: foldhash::HashMap<Path, Route>,
-    /// The paths that the watcher has yet to look up.
-    new_paths: Vec<Path>,
-    hops: Slab<Hop>,
-    devices: Slab<Interface>,
-}
-
-struct Route {
-    hop: Option<u16>,
-    /// Whether a packet has taken it since the watcher last tidied up.
-    is_used: bool,
-}
-
-struct Hop {
-    neighbour: Neighbour,
-    mac: Option<Mac>,
-    device: usize,
-    check_at: Time,
-}
-
-struct Interface {
-    index: u32,
-    /// It is `None` unless frames can be sent there.
-    link: Option<Link>,
-    device: Option<Device>,
-}
 
 pub struct RawSender {
     local: SocketAddr,

@@ -3,7 +3,7 @@
 
 use super::device::Device;
 use super::kernel::{Change, Kernel, Neighbour, Path};
-use super::{Hop, Interface, Routes};
+use super::routes::{Hop, Interface, Routes};
 use crate::udp::Sender;
 use crate::{clock, lock};
 use foldhash::HashSet;

@@ -1,7 +1,7 @@
 //! An `AF_XDP` socket that only sends, in copy mode. That needs no XDP program and no support from the driver, and
 //! leaves what the device receives alone.
 
-use super::device::Frame;
+use super::frame::Frame;
 use crate::udp::linux;
 use socket2::SockRef;
 use std::io::{self, ErrorKind};

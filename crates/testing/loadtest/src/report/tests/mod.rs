@@ -1,6 +1,6 @@
 //! Feeds made-up results to the report, to show that each metric and check can come out badly.
 
-mod witnessed;
+mod observed;
 
 use super::*;
 use crate::history::Clock;
@@ -54,6 +54,7 @@ fn player(group: u8, edge: u32, stalls: &[(u32, u32)]) -> ClientLog {
         edges: vec![(0, NodeId(edge))],
         disruptions: vec![Disruption { stalls: stalls.to_vec(), commands }],
         late_turns: Default::default(),
+        commands_near_faults: Vec::new(),
         fingerprints: Vec::new(),
     }
 }
@@ -89,6 +90,24 @@ fn a_fault_hits_those_whose_leader_or_edge_it_took_and_the_rest_stand_by() {
     assert_eq!(metrics.bystander_command_p99_ms, Some(300.0));
     assert_eq!((metrics.smooth_share, metrics.violations), (Some(0.5), 0));
     assert_eq!((metrics.matches, metrics.players), (3, 4));
+}
+
+#[test]
+fn the_commands_of_hit_players_that_did_not_stall_neither_raise_nor_lower_the_bystanders() {
+    let p99s = |of_hit: &[u32], of_bystander: &[u32]| {
+        let commanding = |group: u8, waits_ms: &[u32]| ClientLog {
+            commands_near_faults: waits_ms.iter().map(|&it| (11_000, it)).collect(),
+            ..player(group, group.into(), &[])
+        };
+        let clients = vec![commanding(1, of_hit), commanding(3, of_bystander)];
+        let mut results = results(clients, vec![kill(1, 10_000.0, 15_000.0)]);
+        let second = results.shards[0].tally.populations[0].second(11_000);
+        of_hit.iter().chain(of_bystander).for_each(|it| second.commands.record(it * 10));
+        let metrics = metrics(&results);
+        (metrics.bystander_command_p99_ms, metrics.unstalled_command_p99_ms)
+    };
+    assert_eq!(p99s(&[220; 10], &[110; 10]), (Some(110.0), Some(220.0)));
+    assert_eq!(p99s(&[110; 1000], &[110, 200]), (Some(200.0), Some(110.0)));
 }
 
 #[test]

@@ -1,0 +1,53 @@
+//! Gives a volume that goes away under a running host the time to come back.
+//!
+//! Marking the empty mount point would make the volume an earlier copy, and two of those need an operator.
+
+use ironfield_protocol::Time;
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// The device that a folder is on, and its path without links.
+pub type Volume = (u64, PathBuf);
+
+/// As long as a silent host is given.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Absence {
+    /// Where this process last found its folder marked.
+    home: Option<Volume>,
+    since: Option<Time>,
+}
+
+impl Absence {
+    /// Returns whether the volume has come back.
+    pub fn note(&mut self, now: Time, volume: Volume, is_marked: bool) -> bool {
+        let is_back = self.since.is_some() && self.home.as_ref() == Some(&volume);
+        if is_marked {
+            self.home = Some(volume.clone());
+        }
+        let is_away = self.home.as_ref().is_some_and(|home| *home != volume);
+        self.since = is_away.then(|| self.since.unwrap_or(now));
+        is_back
+    }
+
+    pub fn is_recent(&self, now: Time) -> bool {
+        self.since.is_some_and(|since| now - since < PATIENCE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_another_volume_is_waited_for_and_not_for_ever() {
+        let (mut absence, volume) = (Absence::default(), |device| (device, "/archive".into()));
+        absence.note(Time::ZERO, volume(1), true);
+        absence.note(Time::ZERO, volume(1), false);
+        assert!(!absence.is_recent(Time::ZERO), "the folder was emptied");
+        absence.note(Time::ZERO, volume(2), false);
+        assert!(absence.is_recent(Time::ZERO));
+        assert!(!absence.is_recent(Time::ZERO + PATIENCE));
+    }
+}

@@ -1,0 +1,348 @@
+//! The part of a session that its owner drives: connections and timers.
+
+use super::state::{Config, Position, Session, SessionState};
+use crate::hedge::Hedge;
+use crate::jitter::Jitter;
+use crate::notice::{Failure, Notice, Stats, WrongPass};
+use crate::outbox::Outbox;
+use crate::output::{ConnId, Effect, Output};
+use crate::playback::Playback;
+use crate::route::Route;
+use crate::saved_states::SavedStates;
+use crate::standby::Standby;
+use crate::upload::Uploads;
+use crate::viewer::Viewer;
+use ironfield_protocol::Pass;
+use ironfield_protocol::client::{ClientMessage, CloseReason, Start, VERSION, version_for};
+use ironfield_protocol::{MatchSpec, NodeId, Seat, Time, TurnNumber};
+use std::time::Duration;
+
+/// An idle player sends a ping this often. An edge disconnects a player after three times as long.
+const PING_AFTER: Duration = Duration::from_secs(5);
+const IDLE_TOKEN: u32 = 0;
+
+/// A congested edge may send a client only one packet in three periods, and that one may be lost.
+const CONGESTED_PATIENCE: Duration = Duration::from_millis(600);
+
+/// The pass of an assigned seat always needs version 2. The next `Welcome` then tells more.
+fn seated_from(pass: &Pass) -> TurnNumber {
+    if version_for(&pass.ticket) == VERSION { 0 } else { TurnNumber::MAX }
+}
+
+impl Session {
+    /// Starts joining a match. The first effect dials an edge.
+    pub fn new(now: Time, pass: Pass, config: Config) -> Session {
+        let start = if config.from_seed {
+            Start::Turn(0)
+        } else {
+            Start::Snapshot { before: TurnNumber::MAX }
+        };
+        let seed = pass
+            .ticket
+            .bytes()
+            .fold(config.seed, |seed, byte| seed.rotate_left(7) ^ u64::from(byte));
+        let seated_from = seated_from(&pass);
+        let mut session = Session {
+            config,
+            ticket: pass.ticket,
+            pass_for: (pass.match_id, pass.seat),
+            seat: pass.seat,
+            spec: None,
+            head: 0,
+            state: SessionState::Receiving,
+            position: Position::Undecided { start, download: None },
+            departure: None,
+            seated_from,
+            caught_up: false,
+            played_before: 0,
+            held: false,
+            welcomes: 0,
+            rejections: 0,
+            chain_breaks: 0,
+            cut_off_at: None,
+            standby: Standby::new(&pass.edges, pass.seat.is_some(), seed),
+            hedge: Hedge::default(),
+            route: Route::new(now, pass.edges, pass.seat.is_none(), seed),
+            outbox: Outbox::new(),
+            playback: Playback::default(),
+            jitter: Jitter::default(),
+            saved_states: SavedStates::default(),
+            uploads: Uploads::default(),
+            signals: Default::default(),
+            parts: Default::default(),
+            resync: Default::default(),
+            viewer: (!pass.caches.is_empty()).then(|| Viewer::new(pass.caches, seed).into()),
+            smoothness: Default::default(),
+            out: Output::default(),
+        };
+        #[cfg(feature = "test-hooks")]
+        session.out.set_tracing(config.trace);
+        session.tick(now);
+        session
+    }
+
+    /// Takes the next piece of network I/O that the owner must do.
+    pub fn next_effect(&mut self) -> Option<Effect> {
+        self.out.effects.pop_front()
+    }
+
+    /// Whether [`next_effect`](Self::next_effect) has anything to return.
+    pub fn has_effects(&self) -> bool {
+        !self.out.effects.is_empty()
+    }
+
+    /// Returns the oldest unread notice. If thousands go unread, the oldest are dropped.
+    pub fn next_notice(&mut self) -> Option<Notice> {
+        self.out.notices.pop_front()
+    }
+
+    /// Reports that a connection has been established. This is optional, and gives the attempt a
+    /// longer timeout.
+    pub fn connected(&mut self, now: Time, conn: ConnId) {
+        self.route.connected(now, conn);
+    }
+
+    /// Reports that the edge itself has answered a handshake. This is optional. It stops the
+    /// session from dialling another edge just yet, which in a mass failover would double the
+    /// handshakes.
+    pub fn answered(&mut self, now: Time, conn: ConnId) {
+        self.route.answered(now, conn);
+    }
+
+    /// Reports that a connection has ended, or could not be made.
+    pub fn closed(&mut self, now: Time, conn: ConnId) {
+        self.drop_conn(now, conn);
+        self.tick(now);
+    }
+
+    pub(super) fn drop_conn(&mut self, now: Time, conn: ConnId) {
+        self.route.drop_conn(now, conn, &mut self.out);
+        self.standby.drop_connection(now, conn, &mut self.out);
+    }
+
+    pub(super) fn close_all(&mut self) {
+        self.viewer.iter_mut().for_each(|viewer| viewer.caches.abandon());
+        self.route.close_all(&mut self.out);
+        self.standby.close_all(&mut self.out);
+    }
+
+    /// Whether to read from the network. While the game is far behind, turns wait at the server.
+    pub fn wants_bytes(&self) -> bool {
+        !self.held && !self.playback.is_full()
+    }
+
+    /// Says that bytes have come over UDP. That mends its own losses, so a stall there is no reason
+    /// to use the standby.
+    pub fn heard_over_udp(&mut self) {
+        self.hedge.forget_stalls();
+    }
+
+    /// Takes the last connection that was refused, went silent or broke the protocol, and the reason.
+    pub(crate) fn take_setback(&mut self) -> Option<(ConnId, String)> {
+        self.out.setback.take()
+    }
+
+    pub(crate) fn is_viewer(&self) -> bool {
+        self.viewer.is_some()
+    }
+
+    pub(crate) fn is_standby(&mut self, conn: ConnId) -> bool {
+        self.standby.connection(conn).is_some()
+    }
+
+    /// Whether `conn` is the connection that carries the match.
+    pub fn is_current(&self, conn: ConnId) -> bool {
+        self.route.is_current(conn)
+    }
+
+    /// Says whether the edge of that connection is congested. Its turns may then be a few periods
+    /// late, and the session waits longer before it asks elsewhere or moves, which would add to the
+    /// congestion.
+    pub fn set_congested(&mut self, is_congested: bool) {
+        self.route.liveness.patience =
+            if is_congested { CONGESTED_PATIENCE } else { Duration::ZERO };
+    }
+
+    /// Says from when the edge of that connection should be taken not to hear this client, or `NEVER`.
+    /// The session then moves, though turns keep coming. Only UDP needs this: a stream would stop.
+    pub fn set_unheard_from(&mut self, at: Time) {
+        self.route.liveness.unheard_from = at;
+    }
+
+    pub(crate) fn is_unheard(&self, now: Time) -> bool {
+        self.route.is_unheard(now)
+    }
+
+    /// Whether the edge has gone silent, though it has said that it has more turns.
+    pub(crate) fn is_starved(&self, now: Time) -> bool {
+        self.route.is_silent(now) && self.head > self.received_turns() && self.wants_bytes()
+    }
+
+    /// Whether the next `tick` will ask the standby for a turn, or take an edge for dead.
+    pub(crate) fn is_about_to_raise_an_alarm(&self, now: Time) -> bool {
+        self.route.is_silent(now)
+            || self.route.is_unheard(now)
+            || self.route.is_time_to_race(now)
+            || now >= self.hedge_deadline()
+    }
+
+    /// Runs the timers. Call it at `deadline`, after passing in whatever has been received.
+    pub fn tick(&mut self, now: Time) {
+        if self.state != SessionState::Receiving {
+            return;
+        }
+        if self.is_viewer() {
+            return self.tick_viewer(now);
+        }
+        if self.route.edges.is_empty() {
+            return self.fail(Failure::NoEdges);
+        }
+        if self.wants_bytes() {
+            let start = match self.position {
+                Position::Undecided { start, .. } => start,
+                Position::Flowing { next, .. } => Start::Turn(next),
+            };
+            self.route.hello.link = match self.position {
+                Position::Flowing { next: 1.., link } => self.seat.and(Some(link)),
+                _ => None,
+            };
+            self.route.hello.loaded = self.playback.snapshot_turn();
+            self.tick_standby(now);
+            self.route.tick(now, &self.ticket, start, &mut self.out);
+        }
+        self.flush(now);
+    }
+
+    /// The time at which [`tick`](Self::tick) should next be called.
+    pub fn deadline(&self) -> Time {
+        if self.state != SessionState::Receiving {
+            return Time::NEVER;
+        }
+        if let Some(due) = self.viewer_deadline() {
+            return due;
+        }
+        let route = if self.wants_bytes() {
+            self.route.deadline().min(self.standby_deadline())
+        } else {
+            Time::NEVER
+        };
+        let ping = self.player_conn().map_or(Time::NEVER, |_| self.out.last_sent + PING_AFTER);
+        let outbox = self.acting_conn().map_or(Time::NEVER, |_| self.outbox.deadline());
+        route.min(ping).min(outbox)
+    }
+
+    pub(super) fn player_conn(&self) -> Option<ConnId> {
+        self.seat.and(self.route.current()).map(|conn| conn.id)
+    }
+
+    /// An input sent before the stream has begun could land in a turn that a snapshot then skips.
+    fn acting_conn(&self) -> Option<ConnId> {
+        self.player_conn().filter(|_| matches!(self.position, Position::Flowing { .. }))
+    }
+
+    pub(super) fn flush(&mut self, now: Time) {
+        self.route.liveness.has_standby = self.seat.and(self.standby.ready()).is_some();
+        if let Some(conn) = self.acting_conn() {
+            self.outbox.flush(now, conn, self.received_turns()..self.head(), &mut self.out);
+        }
+        self.hedge_inputs(now);
+        self.route.probe(now, &mut self.out);
+        let Some(conn) = self.player_conn() else { return };
+        self.parts.offer(now, conn, &mut self.out);
+        self.uploads.flush(now, conn, &self.saved_states, &mut self.out);
+        if now >= self.out.last_sent + PING_AFTER {
+            self.out.send(now, conn, ClientMessage::Ping { token: IDLE_TOKEN });
+        }
+        self.tell_of_smoothness(now, conn);
+    }
+
+    pub(super) fn fail(&mut self, failure: Failure) {
+        self.state = SessionState::Failed;
+        // Only `renew` makes it try again, which is then the player's choice to take the seat back.
+        if failure == Failure::Closed(CloseReason::Displaced) {
+            self.route.hello.login = None;
+        }
+        self.close_all();
+        self.out.notify(Notice::Failed(failure));
+    }
+
+    /// Switches to a new pass for the same seat or spectator. A session that has failed tries
+    /// again, and takes its seat back if another game had taken it.
+    pub fn renew(&mut self, now: Time, pass: Pass) -> Result<(), WrongPass> {
+        if (pass.match_id, pass.seat) != self.pass_for || pass.caches.is_empty() == self.is_viewer()
+        {
+            return Err(WrongPass);
+        }
+        if self.state == SessionState::Failed && seated_from(&pass) > 0 {
+            (self.seated_from, self.departure) = (seated_from(&pass), None);
+        }
+        if let Some(viewer) = &mut self.viewer {
+            viewer.caches.renew(pass.caches);
+        }
+        self.ticket = pass.ticket;
+        self.standby.learn(&pass.edges);
+        self.route.edges.prefer(pass.edges);
+        if self.state == SessionState::Failed {
+            (self.state, self.chain_breaks) = (SessionState::Receiving, 0);
+        }
+        self.tick(now);
+        Ok(())
+    }
+
+    /// Disconnects and connects again, for example because the device has changed networks.
+    pub fn reconnect(&mut self, now: Time) {
+        self.close_all();
+        self.tick(now);
+    }
+
+    /// The match's settings, or `None` until the match has been joined.
+    pub fn spec(&self) -> Option<&MatchSpec> {
+        self.spec.as_ref()
+    }
+
+    /// This client's seat, or `None` for a spectator.
+    pub fn seat(&self) -> Option<Seat> {
+        self.seat
+    }
+
+    /// The number of the next turn to arrive.
+    pub fn received_turns(&self) -> TurnNumber {
+        match self.position {
+            Position::Undecided { .. } => 0,
+            Position::Flowing { next, .. } => next,
+        }
+    }
+
+    /// The number of the next turn to play.
+    pub fn played_turns(&self) -> TurnNumber {
+        self.playback.played
+    }
+
+    /// How many turns the match is known to have. For a spectator, the delayed turns do not count.
+    pub fn head(&self) -> TurnNumber {
+        self.head.max(self.received_turns())
+    }
+
+    /// The node that the session is connected to, or `None` between connections.
+    pub fn edge(&self) -> Option<NodeId> {
+        self.route.current().map(|conn| conn.node)
+    }
+
+    /// Whether the session has ended or failed.
+    pub fn is_over(&self) -> bool {
+        matches!(self.state, SessionState::Ended | SessionState::Failed)
+    }
+
+    /// Returns the current measurements of the connection and the queues.
+    pub fn stats(&self) -> Stats {
+        Stats {
+            round_trip: self.route.round_trip(),
+            jitter: self.jitter.mean,
+            has_standby: self.standby.ready().is_some(),
+            reconnects: self.welcomes.saturating_sub(1),
+            turns_waiting: self.playback.turns_waiting(),
+            inputs_waiting: self.outbox.inputs_waiting(),
+            lagging: self.playback.lagging,
+        }
+    }
+}

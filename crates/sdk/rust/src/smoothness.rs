@@ -1,0 +1,100 @@
+//! Tells the servers what only this end knows: when the player has waited for a turn, and how far the game is
+//! behind. Neither costs a packet, since they wait for the next message. In return come all seats' pings.
+
+use crate::output::{ConnId, Output};
+use ironfield_protocol::client::{Aside, SeatPing, Stall};
+use ironfield_protocol::smoothness::is_stall;
+use ironfield_protocol::turn::Event;
+use ironfield_protocol::{Time, TurnNumber};
+use std::time::Duration;
+
+const UNSENT_STALLS_MAX: usize = 4;
+
+const TELL_LAG_EVERY: Duration = Duration::from_secs(2);
+
+/// A game is not behind if one turn and this much more wait for it, as they may in the jitter buffer.
+const LAG_MIN: Duration = Duration::from_millis(250);
+
+/// How one seat's player is doing. It is renewed every 5 s.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SeatStats {
+    /// The round trip between that player and its edge, or `None` if it is not connected.
+    pub ping: Option<Duration>,
+    /// How far its game is behind the match. It is zero for a game that keeps up.
+    pub lag: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Smoothness {
+    /// When the last turn came, unless none is expected.
+    last_turn_at: Option<Time>,
+    is_halted: bool,
+    /// Each stall's turn, start and end.
+    unsent: Vec<(TurnNumber, Time, Time)>,
+    /// Whether the connection that holds the seat has worked since the last stall. If not, a report would be lost.
+    pub is_primary_working: bool,
+    told_lag: u16,
+    tell_lag_at: Time,
+    pub pings: Vec<SeatPing>,
+}
+
+impl Smoothness {
+    pub fn note_event(&mut self, event: &Event) {
+        match event {
+            Event::Paused | Event::Ending { .. } => self.is_halted = true,
+            Event::Resumed | Event::Started { .. } => self.is_halted = false,
+            _ => {}
+        }
+    }
+
+    /// Times a new turn, after its events. Old turns do not start the clock, but may end a wait.
+    pub fn turn_arrived(
+        &mut self,
+        now: Time,
+        turn: TurnNumber,
+        period: Duration,
+        is_live: bool,
+        was_interrupted: bool,
+    ) {
+        if let Some(since) = self.last_turn_at
+            && is_stall(now - since, period, was_interrupted)
+        {
+            self.unsent.drain(..self.unsent.len().saturating_sub(UNSENT_STALLS_MAX - 1));
+            self.unsent.push((turn, since, now));
+            self.is_primary_working = false;
+        }
+        let is_timed = !self.is_halted && (is_live || self.last_turn_at.is_some());
+        self.last_turn_at = is_timed.then_some(now);
+    }
+
+    /// Notes that a new connection holds the seat, whose edge has been told nothing.
+    pub fn welcomed(&mut self) {
+        (self.is_primary_working, self.told_lag) = (true, 0);
+    }
+
+    /// Sends what there is to tell. `behind` is the game's lag in turns, once it has caught up.
+    pub fn tell(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        period: Duration,
+        behind: Option<TurnNumber>,
+        out: &mut Output,
+    ) {
+        if self.is_primary_working {
+            let ms = |span: Duration| span.as_millis().try_into().unwrap_or(u32::MAX);
+            for (turn, from, until) in self.unsent.drain(..) {
+                let stall = Stall { turn, wait_ms: ms(until - from), ago_ms: ms(now - until) };
+                out.send_aside(now, conn, Aside::Stall(stall));
+            }
+        }
+        if let Some(behind) = behind.filter(|_| now >= self.tell_lag_at) {
+            self.tell_lag_at = now + TELL_LAG_EVERY;
+            let lags = period * behind.saturating_sub(1) > LAG_MIN;
+            let lag = if lags { behind.try_into().unwrap_or(u16::MAX) } else { 0 };
+            if std::mem::replace(&mut self.told_lag, lag) != lag {
+                out.send_aside(now, conn, Aside::Lag(lag));
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! What one API key may hold of a node at once. No key's use counts against another's, so a key
+//! that has leaked, or a dashboard that has gone wrong, cannot shut a matchmaker out.
+
+use super::pace::Pace;
+use crate::error::{Error, Result};
+use ironfield_server_net::keys::KeyName;
+use ironfield_server_net::{Descriptors, Share, Shares};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// How long a request waits for a slot. After that, a refusal is
+/// more use to the caller than more waiting.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The things of which each key has a limited number.
+#[derive(Clone, Copy)]
+pub enum Resource {
+    Connection,
+    Request,
+    /// A call that is waiting at this host's core, for a request that came in at any node.
+    CoreCall,
+    /// The same for a call that this host has sent on to another's core.
+    ForwardedCall,
+    /// A question that this host is putting to every other, as for a listing.
+    Survey,
+    /// A search that this node is putting to the cells.
+    Search,
+    /// A read of the feed that may wait for news.
+    Wait,
+    Upload,
+    Download,
+    /// An audit line about a request that was refused.
+    RefusalLine,
+}
+
+impl Resource {
+    const ALL: [Resource; 10] = {
+        use Resource::*;
+        [
+            Connection,
+            Request,
+            CoreCall,
+            ForwardedCall,
+            Survey,
+            Search,
+            Wait,
+            Upload,
+            Download,
+            RefusalLine,
+        ]
+    };
+
+    fn max_for_one_key(self) -> usize {
+        match self {
+            // Half of the connections are for callers that have shown no key. A key of each scope
+            // takes an eighth, which leaves an eighth for other nodes.
+            Resource::Connection => Descriptors::shares().api / 8,
+            Resource::Request => 512,
+            // A core takes 2,048 in all.
+            Resource::CoreCall => 512,
+            // A connection between two nodes carries 1,024 at once, and the rest wait in one queue.
+            Resource::ForwardedCall | Resource::Wait => 256,
+            Resource::Survey | Resource::Search => 32,
+            // Each takes about 4 MiB of memory, and as much disk as its size. One that was compressed
+            // with a larger Zstandard window needs that much memory too, up to 128 MiB.
+            Resource::Upload => 4,
+            // Each takes about 4 MiB of memory, and at most as much disk as its size.
+            Resource::Download => 16,
+            Resource::RefusalLine => 100,
+        }
+    }
+}
+
+/// One key's share: a semaphore for each [`Resource`], and its part of the thread's time.
+struct Allowance {
+    slots: [Arc<Semaphore>; Resource::ALL.len()],
+    requests: Pace,
+    reading: Arc<Pace>,
+}
+
+impl Default for Allowance {
+    fn default() -> Allowance {
+        Allowance {
+            slots: Resource::ALL.map(|it| Arc::new(Semaphore::new(it.max_for_one_key()))),
+            requests: Pace::default(),
+            reading: Arc::default(),
+        }
+    }
+}
+
+/// One unit of a resource, which is given back when this is dropped.
+pub struct Slot {
+    _permit: OwnedSemaphorePermit,
+    _share: Share<KeyName, Allowance>,
+}
+
+#[derive(Default)]
+pub struct KeyShares(Shares<KeyName, Allowance>);
+
+impl KeyShares {
+    /// Runs a request at the key's pace.
+    pub async fn pace<T>(&self, key: KeyName, request: impl Future<Output = T>) -> T {
+        self.0.of(key).requests.run(request).await
+    }
+
+    /// The pace at which the key's connections are read.
+    pub fn reading_pace(&self, key: KeyName) -> Arc<Pace> {
+        self.0.of(key).reading.clone()
+    }
+
+    /// Takes a slot if the key has one free.
+    pub fn try_take(&self, key: KeyName, resource: Resource) -> Option<Slot> {
+        let share = self.0.of(key);
+        let permit = share.slots[resource as usize].clone().try_acquire_owned().ok()?;
+        Some(Slot { _permit: permit, _share: share })
+    }
+
+    /// Waits a while for one of the key's slots to be free.
+    pub async fn take(&self, key: KeyName, resource: Resource) -> Result<Slot> {
+        let share = self.0.of(key);
+        let permit = share.slots[resource as usize].clone().acquire_owned();
+        match tokio::time::timeout(QUEUE_TIMEOUT, permit).await {
+            Ok(Ok(permit)) => Ok(Slot { _permit: permit, _share: share }),
+            _ => Err(Error::overloaded("this key has too many such requests in hand at this node")),
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! Keeps the bots' matches going, and the faults that they play through.
+
+use crate::dev::bot::Bot;
+use anyhow::{Context, Result};
+use ironfield_loadtest::cluster::Cluster;
+use ironfield_protocol::api::{CreateMatch, Created, MatchPage, Pass};
+use ironfield_protocol::turn::Event;
+use ironfield_protocol::{MatchId, MatchSpec, NodeId, TurnNumber};
+use ironfield_server_api::Client;
+use ironfield_server_net::Keys;
+use std::collections::HashMap;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+const SHOW_EVERY: Duration = Duration::from_secs(1);
+
+const RESTART_AFTER: Duration = Duration::from_secs(10);
+
+/// A longer wait than this for a turn is reported on the terminal.
+const HITCH: Duration = Duration::from_millis(250);
+
+/// A kind of match that bots play.
+pub(super) struct Preset {
+    label: &'static str,
+    seats: u8,
+    /// How many of the first seats are left for people.
+    free_seats: usize,
+    turns: TurnNumber,
+}
+
+/// The matches that bots always play. One is short, so that there is soon a replay to look at.
+pub(super) static EXHIBITIONS: [Preset; 3] = [
+    Preset { label: "siege", seats: 4, free_seats: 0, turns: 36_000 },
+    Preset { label: "skirmish", seats: 3, free_seats: 0, turns: 6_000 },
+    Preset { label: "duel", seats: 2, free_seats: 0, turns: 600 },
+];
+
+pub(super) static VISITOR: Preset =
+    Preset { label: "visitor", seats: 8, free_seats: 1, turns: 36_000 };
+
+/// A running match, and the bots that play in it.
+pub(super) struct BotMatch {
+    pub(super) id: MatchId,
+    label: &'static str,
+    pub(super) bots: Vec<Bot>,
+}
+
+pub(super) struct Dev {
+    pub(super) cluster: Cluster,
+    pub(super) clients: Vec<Client>,
+    pub(super) keys: Keys,
+    pub(super) bot_matches: Mutex<Vec<BotMatch>>,
+}
+
+impl Dev {
+    pub(super) fn host_ids(&self) -> impl Iterator<Item = NodeId> {
+        self.cluster.nodes().iter().map(|node| node.id)
+    }
+
+    pub(super) fn running_hosts(&self) -> Vec<&Client> {
+        let hosts = self.host_ids().zip(&self.clients);
+        hosts.filter(|(id, _)| self.cluster.is_running(*id)).map(|(_, client)| client).collect()
+    }
+
+    pub(super) fn print_welcome(&self, url: &str) {
+        let key = self.keys.api_key();
+        println!("\n  Console   {url}/console/#key={key}");
+        println!("  API       export IRONFIELD_URL={url} IRONFIELD_KEY={key}\n");
+        println!("Kill a host, there or from another terminal, and watch the matches go on:");
+        for id in self.host_ids() {
+            println!("  host {id}    kill -9 {}", self.cluster.pid(id).unwrap_or_default());
+        }
+        println!(
+            "It is started again after {} s. Ctrl-C stops everything.\n",
+            RESTART_AFTER.as_secs()
+        );
+    }
+
+    /// Creates a match and starts its bots. Returns the passes of the seats that are left free.
+    pub(super) async fn start_bot_match(&self, preset: &Preset) -> Result<Vec<Pass>> {
+        let spec = MatchSpec {
+            seats: preset.seats,
+            seed: fastrand::u32(..).into(),
+            setup: ironfield_demo_game::setup(0),
+            ..MatchSpec::default()
+        };
+        let request = CreateMatch { spec, label: preset.label.into(), ..CreateMatch::default() };
+        let client = *self.running_hosts().first().context("no host is running")?;
+        let Created { status, mut passes } = client.post("/v1/matches", &request).await?;
+        let bots = passes.drain(preset.free_seats..).map(|pass| Bot::start(pass, preset.turns));
+        let bot_match =
+            BotMatch { id: status.id, label: preset.label, bots: bots.collect::<Result<_, _>>()? };
+        self.bot_matches.lock().unwrap().push(bot_match);
+        Ok(passes)
+    }
+
+    pub(super) async fn keep_showing(&self, exhibitions: &[Preset]) -> Result<()> {
+        let hosts = async {
+            let mut died = HashMap::new();
+            loop {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                self.restart_dead_hosts(&mut died)?;
+            }
+        };
+        let matches = async {
+            loop {
+                for preset in exhibitions {
+                    let is_on =
+                        self.bot_matches.lock().unwrap().iter().any(|t| t.label == preset.label);
+                    if !is_on && let Err(error) = self.start_bot_match(preset).await {
+                        println!("Cannot start the {} just now: {error}", preset.label);
+                    }
+                }
+                tokio::time::sleep(SHOW_EVERY).await;
+                self.show().await;
+            }
+        };
+        tokio::select! { failed = hosts => failed, never = matches => never }
+    }
+
+    fn restart_dead_hosts(&self, died: &mut HashMap<NodeId, Instant>) -> Result<()> {
+        for id in self.host_ids() {
+            match (self.cluster.pid(id), died.get(&id)) {
+                (None, None) => {
+                    println!(">> Host {id} is dead.");
+                    died.insert(id, Instant::now());
+                }
+                (None, Some(at)) if at.elapsed() > RESTART_AFTER => self.cluster.restart(id)?,
+                (Some(pid), Some(_)) => {
+                    println!(
+                        ">> Host {id} is back, and catching up. To kill it again: kill -9 {pid}"
+                    );
+                    died.remove(&id);
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn show(&self) {
+        let page =
+            async { self.running_hosts().first()?.get::<MatchPage>("/v1/matches").await.ok() };
+        let page = tokio::time::timeout(SHOW_EVERY, page).await.ok().flatten().unwrap_or_default();
+        let mut columns = Vec::new();
+        self.bot_matches.lock().unwrap().retain(|BotMatch { id, label, bots }| {
+            let is_over = bots.iter().all(Bot::is_over);
+            let progress = bots.iter().map(Bot::progress).collect::<Vec<_>>().swap_remove(0);
+            if progress.longest_wait > HITCH {
+                println!(
+                    ">> {label} waited {} ms for a turn, and went on.",
+                    progress.longest_wait.as_millis()
+                );
+            }
+            let is_notable =
+                |event: &&Event| matches!(event, Event::Diverged(_) | Event::Ended { .. });
+            for event in progress.events.iter().filter(is_notable) {
+                println!(">> {label} {id} {}", crate::replay::describe(event));
+            }
+            let leader = page.matches.iter().find(|status| status.id == *id).and_then(|s| s.leader);
+            let leader = leader.map_or("?".into(), |leader| leader.to_string());
+            columns.push(match progress.latest {
+                Some((turn, hash)) => format!("{label} host {leader} turn {turn:<5} {hash:.8}"),
+                None => format!("{label} waiting"),
+            });
+            !is_over
+        });
+        if !columns.is_empty() {
+            println!("{}", columns.join(" | "));
+        }
+    }
+}
