@@ -254,6 +254,7 @@ impl Group {
     pub fn resign(&mut self, cx: &mut Context) {
         if let Some(leader) = self.leader.take() {
             self.send_notes(cx);
+            leader.note_open_stalls(&self.state, cx);
             leader.resign(self.consensus.leader().filter(|&next| next != cx.me()), cx);
         }
     }

@@ -3,7 +3,7 @@
 use crate::api::call::{Refusal, Reply, TimelineCopy};
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
-use crate::timeline::data::Timeline;
+use crate::timeline::data::{Standstill, Timeline};
 use crate::wire::TimelineMessage;
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::{GroupId, MatchId, NodeId};
@@ -26,11 +26,8 @@ impl Host {
             if timelines.stood_since.replace(since) != Some(since) {
                 for (_, hosted) in group.state.rooms().filter(|(_, it)| it.expects_turns()) {
                     let timeline = timelines.by_match.entry(hosted.id).or_default();
-                    timeline.note_standstill(
-                        since_ms,
-                        hosted.room.turns(),
-                        hosted.room.spec().turn_hz,
-                    );
+                    let (turn, turn_hz) = (hosted.room.turns(), hosted.room.spec().turn_hz);
+                    timeline.add_standstill(Standstill::new(since_ms, turn, turn_hz, None));
                 }
             }
         }
@@ -63,6 +60,11 @@ impl Host {
         message: TimelineMessage,
     ) {
         let (cx, leads) = (&mut self.cx, self.replicas.leader(id).is_some());
+        // A message shows that this host is no longer cut off.
+        if let Some(group) = self.replicas.get(id).and_then(Replica::active) {
+            let others = group.consensus.members.all().filter(|&host| host != cx.config.id);
+            cx.timelines.share_news(id, others, &mut cx.out);
+        }
         cx.timelines.on_message(cx.now, (from, id), message, leads, &mut cx.out);
     }
 

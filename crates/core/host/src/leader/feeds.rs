@@ -247,6 +247,9 @@ impl Leading<'_> {
             let Holder { feed, conn } = holder;
             welcome = Some(ToEdge::Attached { feed: feed.id, seat, conn, epoch, first_seq });
             place.epoch = Some(epoch);
+            if is_new {
+                place.came_at = sequencer.turns_closed();
+            }
             place.holder.replace(holder).filter(|&old| old != holder)
         };
         if let Some(welcome) = welcome {

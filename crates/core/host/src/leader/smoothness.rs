@@ -1,14 +1,18 @@
 //! What a leader makes of its edges' samples and stalls: notes for the timeline, and pings for the players.
 
+use crate::context::Context;
 use crate::feeds::Feed;
 use crate::group::command::Slot;
-use crate::group::state::Hosted;
-use crate::leader::state::Leading;
+use crate::group::state::{Hosted, State};
+use crate::leader::state::{Leader, Leading};
+use crate::leader::subscribers::Place;
+use crate::timeline::data::Standstill;
 use crate::timeline::note::{Note, SeatStall, StartSecond, Wait};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{SeatPing, ServerMessage, Stall};
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::line::Sample;
+use ironfield_protocol::smoothness::is_stall;
 use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{Seat, frame};
 
@@ -26,8 +30,35 @@ fn start_second(started_unix_s: u64) -> StartSecond {
 }
 
 /// The lag that a game has told of, or more if its hash reports show more. A game that hangs tells nothing.
-fn lag_turns(hosted: &Hosted, seat: Seat, told: u16) -> u16 {
-    told.max(hosted.room.unreported_turns(seat).try_into().unwrap_or(u16::MAX))
+fn lag_turns(hosted: &Hosted, seat: Seat, place: &Place) -> u16 {
+    let told = place.holder.map_or(0, |_| place.lag_turns);
+    let unreported = hosted.room.unreported_turns(seat);
+    let since_it_came = hosted.room.turns().saturating_sub(place.came_at);
+    told.max(unreported.min(since_it_came).try_into().unwrap_or(u16::MAX))
+}
+
+impl Leader {
+    /// Notes the stalls that this leader has not seen the end of, or not for certain.
+    pub fn note_open_stalls(&self, state: &State, cx: &mut Context) {
+        let note = |cx: &mut Context, hosted: &Hosted, since_ms, turn| {
+            let turn_hz = hosted.room.spec().turn_hz;
+            let standstill = Standstill::new(since_ms, turn, turn_hz, Some(self.term));
+            cx.timelines.note_deposed(hosted.id, standstill);
+        };
+        for &(_, id, unconfirmed) in &self.unconfirmed_notes {
+            if let (Note::RoomStalled(wait), Ok((_, hosted))) = (unconfirmed, state.find(id)) {
+                note(cx, hosted, wait.from_ms, wait.turn);
+            }
+        }
+        for led in self.rooms.iter().flatten() {
+            if is_stall(cx.now - led.saved_at, led.period, false)
+                && let Ok((_, hosted)) = state.find(led.id)
+                && hosted.expects_turns()
+            {
+                note(cx, hosted, cx.unix_ms_at(led.saved_at), hosted.room.turns());
+            }
+        }
+    }
 }
 
 impl Leading<'_> {
@@ -52,7 +83,7 @@ impl Leading<'_> {
         (place.round_trip_ms, place.lag_turns) = (sample.round_trip_ms, sample.lag_turns);
         // A joiner that is still loading is behind, but does not lag.
         let is_playing = hosted.room.phase() == Phase::Playing && hosted.room.is_in_play(seat);
-        sample.lag_turns = if is_playing { lag_turns(hosted, seat, sample.lag_turns) } else { 0 };
+        sample.lag_turns = if is_playing { lag_turns(hosted, seat, place) } else { 0 };
         let start = hosted.room.started_unix_s().filter(|_| is_playing).map(start_second);
         let (at_ms, conn) =
             (self.cx.unix_ms_at(self.cx.now), (holder.conn ^ holder.conn >> 16) as u16);
@@ -88,9 +119,8 @@ impl Leading<'_> {
         };
         let ping = |seat| {
             let place = &led.subscribers.places[seat];
-            let (round_trip_ms, told) =
-                place.holder.map_or((0, 0), |_| (place.round_trip_ms, place.lag_turns));
-            SeatPing { round_trip_ms, lag_turns: lag_turns(hosted, seat, told) }
+            let round_trip_ms = place.holder.map_or(0, |_| place.round_trip_ms);
+            SeatPing { round_trip_ms, lag_turns: lag_turns(hosted, seat, place) }
         };
         let seats = hosted.room.spec().seats;
         let mut pings = Vec::with_capacity(8 + 4 * usize::from(seats));

@@ -92,6 +92,8 @@ pub(super) struct Place {
     /// The newest epoch that has held the seat. It is kept after its holder has gone, so that an
     /// older connection stays displaced.
     pub(super) epoch: Option<Epoch>,
+    /// The turn at which its newest connection came, if that was under this leader. It owes no earlier report.
+    pub(super) came_at: TurnNumber,
     /// What the last sample of its line said.
     pub(super) round_trip_ms: u16,
     pub(super) lag_turns: u16,

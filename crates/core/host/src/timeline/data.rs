@@ -3,8 +3,9 @@
 use super::minutes::{Mark, MinuteCounts, Minutes};
 use super::note::{Leadership, Note, SeatStall, StartSecond, Wait};
 use super::spans::{Span, Spans};
+use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::line::{Endpoint, SAMPLE_EVERY};
-use ironfield_protocol::smoothness::minutes_of;
+use ironfield_protocol::smoothness::{is_stall, minutes_of};
 use ironfield_protocol::{Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
@@ -52,10 +53,49 @@ pub struct SeatTimeline {
 /// When a replica last saw a turn before the match stood still. A leader that has just restarted cannot know how
 /// long its match has waited, but a replica that ran meanwhile does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Standstill {
+pub(crate) struct Standstill {
     since_ms: u64,
     /// The least and the most turns that the match then had, counting those that were not known to be saved.
     turns: (TurnNumber, TurnNumber),
+    /// The term in which the replica led, if it was deposed while the match waited. Its successor may have been
+    /// frozen, and then takes the turns that it reads as it wakes for new.
+    #[serde(default, with = "OptionalSince::<3>")]
+    led_in: Option<u64>,
+}
+
+impl Standstill {
+    /// How many turns may be unsaved, beside those of half a second.
+    const TURNS_SPARE: TurnNumber = 2;
+
+    pub(crate) fn new(since_ms: u64, turn: TurnNumber, turn_hz: u8, led_in: Option<u64>) -> Self {
+        let most = turn + TurnNumber::from(turn_hz / 2) + Self::TURNS_SPARE;
+        Standstill { since_ms, turns: (turn, most), led_in }
+    }
+
+    /// The longest period that the match can have, by how many of its turns may be unsaved.
+    fn period_ms(&self) -> u64 {
+        let in_half_a_second = (self.turns.1 - self.turns.0).saturating_sub(Self::TURNS_SPARE);
+        1000u64.div_ceil((2 * in_half_a_second).max(1).into())
+    }
+
+    /// The stall that this was, if one of these leaders ended it. A replica that was only cut off has seen a
+    /// standstill too, but its match has gone on, and so no leader began at that turn so much later.
+    fn stall(&self, leaders: &[Leadership]) -> Option<Wait> {
+        let (Standstill { since_ms, turns: (least, most), led_in }, period_ms) =
+            (*self, self.period_ms());
+        let successor = led_in.and_then(|term| leaders.iter().find(|it| it.term > term));
+        leaders.iter().find_map(|it| {
+            let turn = it.turn.filter(|turn| (least..=most).contains(turn))?;
+            // The turns before that one may have been saved on time after all.
+            let from_ms = since_ms + period_ms * u64::from(turn - least);
+            let rest = Wait { from_ms, until_ms: it.at_ms, turn };
+            let [len, period] = [rest.len_ms(), period_ms].map(Duration::from_millis);
+            if len >= STANDS_STILL_AFTER {
+                return Some(Wait { from_ms: since_ms, ..rest });
+            }
+            (successor == Some(it) && is_stall(len, period, false)).then_some(rest)
+        })
+    }
 }
 
 /// One of a seat's connections, from its first sample until its last.
@@ -110,8 +150,9 @@ impl Timeline {
                     Mark::RoughByServers
                 };
                 let (seat, Wait { from_ms, until_ms, .. }) = (self.seat(seat), stall.wait);
-                seat.spans.add(until_ms, Span { stalls: 1, ..Span::default() });
-                seat.add_stall(stall);
+                if seat.add_stall(stall) {
+                    seat.spans.add(until_ms, Span { stalls: 1, ..Span::default() });
+                }
                 seat.minutes.mark(minutes(start, from_ms, until_ms), mark)
             }
             Note::RoomStalled(wait) => self.add_stall(wait),
@@ -127,13 +168,7 @@ impl Timeline {
         }
     }
 
-    /// Notes that `turn` has not come since that time.
-    pub(crate) fn note_standstill(&mut self, since_ms: u64, turn: TurnNumber, turn_hz: u8) {
-        let turns = (turn, turn + TurnNumber::from(turn_hz / 2 + 2));
-        self.add_standstill(Standstill { since_ms, turns });
-    }
-
-    fn add_standstill(&mut self, standstill: Standstill) {
+    pub(crate) fn add_standstill(&mut self, standstill: Standstill) {
         insert(&mut self.standstills, standstill, STANDSTILLS_MAX, |it| it.since_ms);
     }
 
@@ -146,7 +181,7 @@ impl Timeline {
             ours.minutes.merge(theirs.minutes);
             ours.spans.merge(theirs.spans);
             theirs.connections.into_iter().for_each(|it| ours.add_connection(it));
-            theirs.stalls.into_iter().for_each(|it| ours.add_stall(it));
+            theirs.stalls.into_iter().for_each(|it| _ = ours.add_stall(it));
             ours.connection_count = count.max(ours.connections.len() as u32);
         }
         other.standstills.into_iter().for_each(|it| self.add_standstill(it));
@@ -190,20 +225,11 @@ impl Timeline {
         &mut self.seats[seat.index()]
     }
 
-    /// Makes a stall of each standstill that a new leader has ended. A replica that was only cut off has seen one too, but
-    /// its match has gone on, and so no leader began at that turn so much later.
+    /// Makes a stall of each standstill that a new leader has ended.
     fn end_standstills(&mut self) -> MinuteCounts {
         let mut counts = MinuteCounts::default();
-        for Standstill { since_ms: from_ms, turns: (least, most) } in self.standstills.clone() {
-            let ends_it = |it: &Leadership| {
-                let turn = it.turn.filter(|turn| (least..=most).contains(turn))?;
-                let wait = Wait { from_ms, until_ms: it.at_ms, turn };
-                // Those turns may have been saved after all, which takes this long at the lowest rate.
-                let closed_since = Duration::from_secs((turn - least).min(2).into());
-                (Duration::from_millis(wait.len_ms()) >= STANDS_STILL_AFTER + closed_since)
-                    .then_some(wait)
-            };
-            if let Some(wait) = self.leaders.iter().find_map(ends_it) {
+        for standstill in self.standstills.clone() {
+            if let Some(wait) = standstill.stall(&self.leaders) {
                 counts += self.add_stall(wait);
             }
         }
@@ -247,8 +273,12 @@ impl SeatTimeline {
         self.connections.drain(..self.connections.len().saturating_sub(CONNECTIONS_MAX));
     }
 
-    fn add_stall(&mut self, stall: SeatStall) {
-        insert(&mut self.stalls, stall, SEAT_STALLS_MAX, |it| it.wait.len_ms());
+    /// Returns whether the stall is new. A report is dated by its arrival, so the first of two is the truer.
+    fn add_stall(&mut self, stall: SeatStall) -> bool {
+        let known = self.stalls.extract_if(.., |it| it.wait.turn == stall.wait.turn).min();
+        let first = known.map_or(stall, |known| known.min(stall));
+        insert(&mut self.stalls, first, SEAT_STALLS_MAX, |it| it.wait.len_ms());
+        known.is_none()
     }
 }
 

@@ -4,7 +4,7 @@
 //! that finds a gap in the numbers fetches the sender's timelines. If the sender is the one that is behind, it
 //! fetches too. So a timeline lasts as long as one of its replicas keeps running.
 
-use super::data::Timeline;
+use super::data::{Standstill, Timeline};
 use super::minutes::MinuteCounts;
 use super::note::Note;
 use crate::outbox::Outbox;
@@ -46,6 +46,8 @@ pub struct GroupTimelines {
     pub tidy_at: Time,
     /// When the last standstill that was noted began.
     pub stood_since: Option<Time>,
+    /// Whether this replica has noted, as it was deposed, what the others have yet to be told to fetch.
+    has_news: bool,
     unsent: Vec<(MatchId, Note)>,
     last_batch: u32,
     send_at: Time,
@@ -81,6 +83,20 @@ impl Timelines {
         group.unsent.push((id, note));
         let counts = group.by_match.entry(id).or_default().apply(note);
         self.count(now, counts);
+    }
+
+    /// Notes that the match was waiting for a turn when this host ceased to lead it.
+    pub(crate) fn note_deposed(&mut self, id: MatchId, standstill: Standstill) {
+        let group = self.groups.entry(id.group()).or_default();
+        group.by_match.entry(id).or_default().add_standstill(standstill);
+        group.has_news = true;
+    }
+
+    /// Has the other replicas fetch what only this one knows.
+    pub fn share_news(&mut self, id: GroupId, to: impl Iterator<Item = NodeId>, out: &mut Outbox) {
+        if self.groups.get_mut(&id).is_some_and(|group| std::mem::take(&mut group.has_news)) {
+            send(out, to, id, TimelineMessage::Behind);
+        }
     }
 
     fn count(&mut self, now: Time, counts: MinuteCounts) {

@@ -1,4 +1,4 @@
-use super::data::{Cause, Timeline};
+use super::data::{Cause, Standstill, Timeline};
 use super::minutes::MinuteCounts;
 use super::note::{Leadership, Note, SeatStall, Wait};
 use ironfield_protocol::format::Format;
@@ -90,7 +90,7 @@ fn a_stall_is_the_rooms_only_if_the_room_began_it_or_shared_most_of_it() {
 #[test]
 fn a_restarted_leader_learns_from_a_survivor_how_long_the_match_stood_still() {
     let (mut survivor, _) = with([sample(0, 5, 1, 9), sample(0, 20, 1, 9), sample(1, 5, 2, 9)]);
-    survivor.note_standstill(START_MS + 22_000, 220, 10);
+    survivor.add_standstill(Standstill::new(START_MS + 22_000, 220, 10, None));
     let (mut leader, _) = with([failover(3, 186, 222)]);
     let counts = leader.merge(survivor.clone());
     assert_eq!(Vec::from_iter(leader.stalls.iter().map(Wait::len_ms)), [164_000]);

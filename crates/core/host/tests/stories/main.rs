@@ -31,6 +31,7 @@ mod sizes;
 mod slow_apply;
 mod slow_copies;
 mod standing;
+mod timelines;
 mod unanimity;
 mod untraced;
 mod uploads;
