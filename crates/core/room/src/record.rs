@@ -65,6 +65,8 @@ pub(crate) enum Note {
     EvidenceArchived(Needs<2>, EvidenceId),
     /// A flag has these seats in its minority.
     Outvoted(Needs<2>, SeatSet),
+    /// The seat's reports of this turn and later ones are those of a new game.
+    NewGame(Needs<3>, Seat, TurnNumber),
 }
 
 /// A fact about a match's result, or about what its officials have done.

@@ -70,8 +70,8 @@ impl Results {
 }
 
 impl MatchState {
-    /// The result so far, of a match that has `seats` seats.
-    pub fn result(&self, seats: u8) -> MatchResult {
+    /// The result so far, of a match that has `seats` seats, of which those in `outvoted` may have reloaded.
+    pub fn result(&self, seats: u8, outvoted: SeatSet) -> MatchResult {
         let no_shows = self.no_shows(seats);
         let seat_result = |seat| SeatResult {
             player: self.results.players.get(&seat).cloned(),
@@ -85,7 +85,7 @@ impl MatchState {
             occupants: self.occupants(seat),
         };
         MatchResult {
-            agreement: (self.phase == Phase::Ended).then(|| self.agreement(no_shows)),
+            agreement: (self.phase == Phase::Ended).then(|| self.agreement(no_shows, outvoted)),
             created_unix_s: self.results.created_unix_s,
             started_unix_s: self.results.started_unix_s,
             ended_unix_s: self.results.ended_unix_s,
@@ -140,7 +140,8 @@ impl MatchState {
     }
 
     /// What a no-show says has no part in this, or it could turn its forfeit into a dispute.
-    fn agreement(&self, no_shows: SeatSet) -> Agreement {
+    fn agreement(&self, no_shows: SeatSet, outvoted: SeatSet) -> Agreement {
+        let never_played = no_shows - self.seating.with_former_occupants();
         let with_outcomes = self.seats_with_outcomes();
         let outcomes = with_outcomes.iter().map(|seat| &self.results.outcomes[&seat].outcome);
         let hashes = self.final_hashes.iter().filter(|(seat, _)| self.played.contains(*seat));
@@ -151,8 +152,11 @@ impl MatchState {
             Agreement::Disagreed
         } else if !self.officials.removed.covers(no_shows) {
             Agreement::NoShow
-        } else if !(self.outvoted() & self.played).is_empty() {
+        } else if !never_played.covers(outvoted) {
             // Otherwise a majority could forge a world, and have the others reload it and agree.
+            Agreement::Disagreed
+        } else if differ(self.results.outcomes.values().map(|given| &given.outcome)) {
+            // One is of a player who is not due yet. A league may record any outcome that an agreed result lists.
             Agreement::Disagreed
         } else if timely.len() >= 2 && content.covers(self.playing) {
             Agreement::Agreed

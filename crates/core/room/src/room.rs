@@ -315,7 +315,20 @@ impl Room {
 
     /// The players, times and outcomes that are saved so far.
     pub fn result(&self) -> MatchResult {
-        self.state.result(self.spec.seats)
+        self.state.result(self.spec.seats, self.state.outvoted() | self.outvoted_in_format_1())
+    }
+
+    /// Format 1 saves no postmortem, nor who was outvoted. Only the first flags say, and a later one may have
+    /// outvoted anybody.
+    fn outvoted_in_format_1(&self) -> SeatSet {
+        let postmortem = |turn| self.state.postmortems.as_ref().and_then(|it| it.get(turn));
+        if self.divergences.len() == DIVERGENCES_KEPT
+            && self.spec.seats > 2
+            && postmortem(self.divergences[0].turn).is_none()
+        {
+            return SeatSet::all(self.spec.seats);
+        }
+        self.divergences.iter().fold(SeatSet::EMPTY, |all, flag| all | flag.minority)
     }
 
     /// The generation below which the seat's passes are revoked.

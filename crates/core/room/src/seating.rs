@@ -7,6 +7,7 @@
 use crate::announcements::{Announcement, Waiting};
 use crate::state::MatchState;
 use ironfield_protocol::api::Phase;
+use ironfield_protocol::format::Since;
 use ironfield_protocol::limits::WINDOW_INPUTS;
 use ironfield_protocol::upstream::Withdrawal;
 use ironfield_protocol::{Exit, InputSeq, Occupant, PassGeneration, Seat, SeatSet, TurnNumber};
@@ -18,6 +19,10 @@ const SUBSTITUTES_LISTED: u32 = 500;
 
 /// How many input numbers each pass of an assigned seat may skip. That is enough to reconnect 1,000 times in one pause.
 const NUMBERS_TO_SKIP: u32 = 1 << 19;
+
+/// For each seat that has had more than one game, the turn after the last that an earlier game reported. Later hashes
+/// are of another world, though the player may be the same.
+pub(crate) type NewGames = BTreeMap<Seat, TurnNumber>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Seating {
@@ -36,6 +41,8 @@ pub(crate) struct Seating {
     exits: BTreeMap<Seat, Exit>,
     /// The last reissue of each former occupant.
     pub former_reissues: Vec<(Seat, TurnNumber)>,
+    #[serde(default, with = "Since::<3>")]
+    pub new_games: NewGames,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +60,10 @@ struct Tenure {
 impl Seating {
     pub fn former_players(&self) -> impl Iterator<Item = &String> + Clone {
         self.occupants.values().flatten().flat_map(|occupant| &occupant.player)
+    }
+
+    pub fn with_former_occupants(&self) -> SeatSet {
+        self.occupants.iter().filter(|(_, all)| all.len() > 1).map(|(&seat, _)| seat).collect()
     }
 
     /// The seats that were assigned after the start, and whose players are due after `turn`.
@@ -94,6 +105,14 @@ impl MatchState {
     /// Whether the seat was somebody else's at `turn`.
     pub fn came_after(&self, seat: Seat, turn: TurnNumber) -> bool {
         turn < self.seating.held_from(seat)
+    }
+
+    /// The new games that a leader takes over. Until format 3, only the turns of assignments and reissues are saved.
+    pub fn new_games(&self) -> NewGames {
+        let assigned = self.seating.tenures.iter().map(|(&seat, it)| (seat, it.from));
+        let mut games = NewGames::from_iter(assigned);
+        games.extend(self.results.reissued_at.iter().chain(&self.seating.new_games));
+        games
     }
 
     /// The highest number that the seat's next input may have. The players of an assigned seat share its numbers

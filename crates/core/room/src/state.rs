@@ -207,6 +207,7 @@ impl MatchState {
                 let outvoted = &mut self.postmortems.get_or_insert_default().outvoted;
                 *outvoted = *outvoted | seats;
             }
+            Note::NewGame(_, seat, from) => _ = self.seating.new_games.insert(seat, from),
             Note::FirstSeq(seat, seq) => self.first_seq[seat] = Some(seq),
         }
     }

@@ -15,6 +15,7 @@ use super::scan_schedule::ScanSchedule;
 use super::turn_reports::{self, ReportsByTurn, TurnReports, Turns};
 use crate::officials::ImposedPause;
 use crate::record::{Note, ReportEntry};
+use crate::seating::NewGames;
 use crate::{Room, report_log};
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::api::Phase;
@@ -53,6 +54,7 @@ pub(super) struct DivergenceDetector {
     /// The seats that have reports waiting: either queued to be recorded, or held until their turn
     /// exists.
     reporting: SeatSet,
+    pub new_games: NewGames,
     reports: ReportsByTurn,
     /// `reports` holds every report about this turn and later ones. For older turns it is complete
     /// only within each seat's `read_ahead`, and the rest must be read from disk.
@@ -108,6 +110,7 @@ impl DivergenceDetector {
         let mut detector = DivergenceDetector {
             reporters: (0..room.spec().seats).map(|_| Reporter::default()).collect(),
             reporting: SeatSet::EMPTY,
+            new_games: room.state.new_games(),
             reports: ReportsByTurn::new(),
             complete_from: room.report_log.complete_from(),
             owed: OwedFlags::new(room.spec().seats),
@@ -170,6 +173,14 @@ impl DivergenceDetector {
     /// Forgets a seat's guesses about later turns, which another player will play.
     pub fn forget_early(&mut self, seat: Seat) {
         self.reporters[seat.index()].early.clear();
+    }
+
+    /// Notes that the seat's next reports come from another game, which continues no run of disagreement.
+    pub fn note_new_game(&mut self, seat: Seat, record: &mut RecordBuilder) {
+        if let Some(last) = record.state.reported[seat].max(self.newest_queued(seat)) {
+            self.new_games.insert(seat, last + 1);
+            record.note_since_3(|needs| Note::NewGame(needs, seat, last + 1));
+        }
     }
 
     /// Starts to load what recording the waiting reports appends to, and returns whether there are any.
@@ -351,7 +362,12 @@ impl DivergenceDetector {
     }
 
     fn compare(&mut self, turns: Turns) {
-        self.owed.extend(turn_reports::owed_flags(&self.reports, turns, self.hash_every));
+        self.owed.extend(turn_reports::owed_flags(
+            &self.reports,
+            &self.new_games,
+            turns,
+            self.hash_every,
+        ));
     }
 
     /// Puts the flags that are ready into the turn being written.
@@ -433,6 +449,7 @@ impl DivergenceDetector {
             uncompared: std::mem::take(&mut self.uncompared),
             read_ahead: read_ahead.collect(),
             uncompacted,
+            new_games: self.new_games.clone(),
         }
     }
 

@@ -20,9 +20,12 @@ impl Sequencer {
         if self.is_superseded(seat, login) || Some(login) > state.first_seq[seat] {
             return;
         }
-        self.logins.insert(seat, login);
+        let is_new = self.logins.insert(seat, login) != Some(login);
         if state.logins.get(&seat) != Some(&login) && state.phase != Phase::Ended {
             self.record.note_since_2(|needs| Note::LoggedIn(needs, seat, login));
+            if is_new {
+                self.detector.note_new_game(seat, &mut self.record);
+            }
         }
     }
 }

@@ -44,6 +44,13 @@ impl RecordBuilder {
         }
     }
 
+    /// Adds a note of format 3, or does without it in a record of an earlier format.
+    pub fn note_since_3(&mut self, note: impl FnOnce(Needs<3>) -> Note) {
+        if let Some(needs) = Needs::met_by_scope() {
+            self.note(note(needs));
+        }
+    }
+
     pub fn league_note(&mut self, note: LeagueNote) {
         self.note(Note::League(note));
     }

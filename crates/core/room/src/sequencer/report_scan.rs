@@ -9,6 +9,8 @@
 use super::owed_flags::FLAGS_AHEAD_MAX;
 use super::turn_reports::{self, EachSeat, ReportsByTurn, Turns};
 use crate::record;
+use crate::seating::NewGames;
+use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::{Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
@@ -65,6 +67,8 @@ pub struct ReportScan {
     /// the scan runs. Those that the leader has not yet saved come last.
     #[serde(with = "serde_bytes")]
     pub(super) uncompacted: Vec<u8>,
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub(super) new_games: NewGames,
 }
 
 /// What a [`ReportScan`] found.
@@ -98,7 +102,12 @@ impl ReportScan {
         // Newest first, so that a seat that lies about the whole past holds up no fresher flag.
         for span in self.uncompared.iter().rev() {
             if owed.len() < FLAGS_AHEAD_MAX {
-                owed.extend(turn_reports::owed_flags(&reports, span, self.hash_every));
+                owed.extend(turn_reports::owed_flags(
+                    &reports,
+                    &self.new_games,
+                    span,
+                    self.hash_every,
+                ));
             } else {
                 uncompared.insert(span);
             }

@@ -1,6 +1,7 @@
 //! Everything that the seats have reported about one turn, and what follows from it.
 
 use crate::record::ReportEntry;
+use crate::seating::NewGames;
 use crate::vote_hashes::count;
 use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::turn::Divergence;
@@ -207,25 +208,33 @@ impl From<EachSeat> for TurnReports {
 /// be complete for one hash interval on either side.
 pub(super) fn owed_flags(
     reports: &ReportsByTurn,
+    new_games: &NewGames,
     turns: Turns,
     hash_every: TurnNumber,
 ) -> impl Iterator<Item = TurnNumber> {
     reports
         .range(*turns.start()..=turns.end() + hash_every)
         .filter(move |&(&turn, reported)| {
-            reported.needs_a_flag() && begins_a_run(reports, turn, hash_every)
+            reported.needs_a_flag() && begins_a_run(reports, new_games, turn, hash_every)
         })
         .map(|(&turn, _)| turn)
 }
 
 /// Whether two seats differ at `turn` that agreed when they were last compared. If that comparison
-/// is missing they may have agreed in it, so the turn begins a run of disagreement then too.
-fn begins_a_run(reports: &ReportsByTurn, turn: TurnNumber, hash_every: TurnNumber) -> bool {
-    let (reported, earlier) =
-        (&reports[&turn], reports.range(turn.saturating_sub(hash_every)..turn).rev());
+/// is missing they may have agreed in it, so the turn begins a run of disagreement then too. So it does if
+/// that comparison was of a seat's earlier game.
+fn begins_a_run(
+    reports: &ReportsByTurn,
+    new_games: &NewGames,
+    turn: TurnNumber,
+    hash_every: TurnNumber,
+) -> bool {
+    let reported = &reports[&turn];
     reported.reporters.iter().any(|seat| {
+        let game_from = new_games.get(&seat).copied().filter(|&from| from <= turn).unwrap_or(0);
+        let earlier = reports.range(turn.saturating_sub(hash_every).max(game_from)..turn).rev();
         let (_, mut new_foes) = reported.friends_and_foes(seat);
-        for (_, earlier) in earlier.clone().filter(|(_, it)| it.reporters.contains(seat)) {
+        for (_, earlier) in earlier.filter(|(_, it)| it.reporters.contains(seat)) {
             let (friends, foes) = earlier.friends_and_foes(seat);
             if !(new_foes & friends).is_empty() {
                 return true;

@@ -205,7 +205,6 @@ fn a_match_without_snapshots_gives_parts_alone_and_one_of_format_1_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "a forgery is agreed")]
 fn a_majority_gets_no_agreed_result_in_format_1() {
     let mut table = Table::waiting(spec(3));
     table.format = Format::FIRST;
@@ -242,4 +241,21 @@ fn nor_can_it_pass_that_world_on_to_the_seat_in_a_fork() {
     upload(&mut table, asked, STATE);
     table.run(2);
     assert_eq!(table.room.archived_snapshots()[0].dissenters, seats(&[1]));
+}
+
+#[test]
+fn a_majority_cannot_hide_its_forgery_behind_earlier_flags_in_format_1() {
+    let mut table = Table::waiting(spec(3));
+    table.format = Format::FIRST;
+    table.seat_everyone();
+    table.run(200);
+    for turn in (0..160).step_by(20) {
+        [(0, TRUE), (2, WRONG)].into_iter().for_each(|(seat, hash)| table.report(seat, turn, hash));
+    }
+    diverge(&mut table, &[1]);
+    assert!(table.room.status().divergences.iter().all(|it| it.minority.is_empty()));
+    table.format = Format::NEWEST;
+    (0..3).for_each(|seat| table.finish_with(seat, b"the majority wins"));
+    table.run(50);
+    assert_eq!(table.room.result().agreement, Some(Agreement::Disagreed));
 }

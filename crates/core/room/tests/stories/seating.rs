@@ -530,3 +530,73 @@ fn a_referee_is_shown_a_forged_snapshot_however_many_have_followed_it() {
     assert!(end(&mut table, &[0, 1, 2]).is_some());
     assert!(!table.room.status().remarks.snapshots.is_empty(), "the forgery is forgotten");
 }
+
+fn reissue(table: &mut Table, seat: u8, player: Option<&str>) {
+    let (seat, player) = (Seat(seat), player.map(String::from));
+    let generation = PassGeneration(table.room.pass_generation(seat).0 + 1);
+    table.order(Order::Reissue { seat, generation, player, token: 1 }).unwrap();
+}
+
+#[test]
+fn a_backfill_does_not_make_a_match_with_an_outvoted_seat_agreed() {
+    for is_newcomer_removed in [false, true] {
+        let mut table = playing(&["ann", "bob", "cat"]);
+        table.reporting = seats(&[0, 1]);
+        table.report(2, 100, 666);
+        table.run(5);
+        leave(&mut table, 2);
+        assign(&mut table, 2, "dan").unwrap();
+        if is_newcomer_removed {
+            table.run(700);
+            remove(&mut table, 2);
+        }
+        assert_eq!(end(&mut table, &[0, 1]), Some(Agreement::Disagreed));
+    }
+}
+
+#[test]
+fn an_agreed_result_lists_no_other_outcome_of_a_newcomer_who_never_joined() {
+    for (said, agreement) in [(&b"won"[..], Agreement::Agreed), (b"lost", Agreement::Disagreed)] {
+        let mut table = playing(&["", "bob", "cat"]);
+        assign(&mut table, 0, "dan").unwrap();
+        table.sequencer.attach(table.now, Seat(0));
+        table.say_outcome(0, said);
+        assert_eq!(end(&mut table, &[1, 2]), Some(agreement));
+    }
+}
+
+#[test]
+fn a_new_games_divergence_is_flagged_though_the_seats_last_game_had_diverged_too() {
+    let changes: [fn(&mut Table); 3] = [
+        |table| {
+            remove(table, 2);
+            assign(table, 2, "dan").unwrap();
+        },
+        |table| reissue(table, 2, Some("dan")),
+        |table| {
+            let login = table.sequencer.attach(table.now, Seat(2));
+            table.format.scope(|| table.sequencer.log_in(Seat(2), login));
+        },
+    ];
+    for (at, change) in changes.into_iter().enumerate() {
+        for (late_by, fails_over) in [(0, false), (0, true), (700, false), (700, true)] {
+            let mut table = Table::playing(spec(3));
+            table.reporting = seats(&[0, 1]);
+            for turn in [10, 20, 30] {
+                table.run_through(turn);
+                table.report(2, turn, 666);
+            }
+            table.run(3);
+            change(&mut table);
+            table.run(1);
+            if fails_over {
+                table.fail_over();
+            }
+            table.seat_everyone();
+            table.run_through(50 + late_by);
+            [40, 50].into_iter().for_each(|turn| table.report(2, turn, 999));
+            table.run(30);
+            assert_eq!(table.flagged(), [10, 40], "change {at}, {late_by} late, {fails_over}");
+        }
+    }
+}
