@@ -1,14 +1,15 @@
 //! Fetches a match's timeline from its replicas or from the archive, and shows it as JSON.
 
 use crate::archive::failed;
-use crate::leader::AtCore;
+use crate::leader::{AtCore, unexpected};
+use crate::matches::Inspect;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use ironfield_core_host::timeline::data::{SeatTimeline, Timeline};
 use ironfield_core_host::timeline::note::Wait;
-use ironfield_core_host::{Call, Reply, TimelineCopy};
+use ironfield_core_host::{Call, Refusal, Reply, TimelineCopy};
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{MatchId, NodeInfo};
 use ironfield_server_archive::{Attachment, Attachments, Lookup};
@@ -35,7 +36,12 @@ impl Rpc for ReadTimeline {
         let hosts = node.own_hosts();
         let answers = join_all(hosts.iter().map(|host| node.copy_of_timeline(host, self.0))).await;
         let have_all_answered = answers.iter().all(Result::is_ok);
-        let copies = Vec::from_iter(answers.into_iter().flatten().flatten());
+        let is_released = answers.iter().any(|it| matches!(it, Ok(Err(Refusal::Archived))));
+        // A copy that is left after that is an old one, on a replica that is cut off.
+        let copies =
+            Vec::from_iter(answers.into_iter().flatten().flatten().filter(|_| !is_released));
+        // So may a lone copy be, once the others have forgotten the whole group.
+        let is_lone = copies.len() == 1 && have_all_answered;
         // A replica that is only cut off sees no turns either.
         let is_well = copies.iter().any(|copy| copy.is_well);
         let standing_since =
@@ -44,45 +50,73 @@ impl Rpc for ReadTimeline {
             sum.merge(timeline);
             sum
         });
-        let archived = match &live {
-            Some(timeline) if !timeline.seats.is_empty() => Lookup::Absent,
-            _ => node
-                .host()?
-                .archive
-                .find_attachment(node, self.0, Attachment::Network)
-                .await
-                .map_err(failed)?,
+        let Some(live) = live else {
+            return Ok((node.timeline_of_no_replica(self.0, is_released).await?, None));
         };
-        match (archived, live) {
-            (Lookup::Found(bytes), _) => {
-                Ok((Format::NEWEST.read_tagged(&bytes).map_err(Error::unavailable)?.1, None))
-            }
-            (_, Some(timeline)) => Ok((timeline, standing_since)),
-            (Lookup::Absent, None) if have_all_answered => {
-                Err(Error::not_found("there is no such match, or its timeline was not kept"))
-            }
-            _ => Err(Error::unavailable(
-                "the hosts that may have the match's timeline are out of reach",
-            )),
+        if (is_lone || live.seats.is_empty())
+            && let Lookup::Found(archived) = node.archived_timeline(self.0).await?
+        {
+            return Ok((archived, None));
         }
+        Ok((live, standing_since))
     }
 }
 
 impl Node {
-    async fn copy_of_timeline(&self, host: &NodeInfo, id: MatchId) -> Result<Option<TimelineCopy>> {
-        let Some(needs) = Needs::met_by(self.version().format_in_use) else { return Ok(None) };
+    /// Fails unless the host has a copy, or is sure that it has none.
+    async fn copy_of_timeline(
+        &self,
+        host: &NodeInfo,
+        id: MatchId,
+    ) -> Result<std::result::Result<TimelineCopy, Refusal>> {
+        let Some(needs) = Needs::met_by(self.version().format_in_use) else {
+            return Ok(Err(Refusal::NoSuchMatch));
+        };
         let call = AtCore(Call::Timeline(needs, id));
         let answer = tokio::time::timeout(COPY_TIMEOUT, self.call_core(host, &call)).await;
         match answer.map_err(Error::unavailable)?? {
-            Ok(Reply::Timeline(_, copy)) => Ok(Some(*copy)),
-            _ => Ok(None),
+            Ok(Reply::Timeline(_, copy)) => Ok(Ok(*copy)),
+            Ok(_) => Err(unexpected()),
+            Err(none @ (Refusal::NoSuchMatch | Refusal::Archived)) => Ok(Err(none)),
+            Err(other) => Err(other.into()),
         }
     }
 
-    /// Archives this host's copy of an ended match's timeline, or returns it to be enclosed in the status. The match is
-    /// archived without it if that fails.
+    async fn archived_timeline(&self, id: MatchId) -> Result<Lookup<Timeline>> {
+        let found = self.host()?.archive.find_attachment(self, id, Attachment::Network).await;
+        Ok(match found.map_err(failed)? {
+            Lookup::Found(bytes) => {
+                Lookup::Found(Format::NEWEST.read_tagged(&bytes).map_err(Error::unavailable)?.1)
+            }
+            Lookup::Absent => Lookup::Absent,
+            Lookup::Unreadable => Lookup::Unreadable,
+        })
+    }
+
+    /// A replica that is recovering has no copy either, so only the match's status can show that it is not live.
+    async fn timeline_of_no_replica(&self, id: MatchId, is_released: bool) -> Result<Timeline> {
+        match self.archived_timeline(id).await? {
+            Lookup::Found(timeline) => Ok(timeline),
+            Lookup::Unreadable => Err(Error::unavailable(
+                "part of the archive is out of reach, which may have the match's timeline",
+            )),
+            Lookup::Absent => {
+                if is_released || Inspect(id).handle(self).await?.replicas.is_empty() {
+                    Err(Error::not_found("the match's timeline was not kept"))
+                } else if self.version().format_in_use == Format::FIRST {
+                    Err(Error::conflict(
+                        "no timeline can be read until every node of the cell is upgraded and it uses format 2",
+                    ))
+                } else {
+                    Err(Error::unavailable("the match's replicas are starting"))
+                }
+            }
+        }
+    }
+
+    /// Archives this host's copy of an ended match's timeline, or returns it to be enclosed in the status.
     pub(crate) async fn attach_timeline(&self, id: MatchId) -> Result<Attachments> {
-        let Some(copy) = self.copy_of_timeline(&self.info, id).await? else { return Ok([].into()) };
+        let Ok(copy) = self.copy_of_timeline(&self.info, id).await? else { return Ok([].into()) };
         let bytes = Bytes::from(self.version().format_in_use.tagged(&copy.timeline));
         if bytes.len() <= ENCLOSED_BYTES_MAX {
             return Ok([(Attachment::Network, bytes)].into());

@@ -52,6 +52,7 @@ mod short_lists;
 mod sick_disks;
 mod sizes;
 mod stolen_keys;
+mod timelines;
 mod upgrades;
 mod wiped_hosts;
 mod write_once;
