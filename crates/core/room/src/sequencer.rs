@@ -384,6 +384,9 @@ impl Sequencer {
         self.detector.record_reports(&mut self.record);
         self.close_snapshot_votes();
         let phase = self.record.state.phase;
+        if phase == Phase::Paused {
+            self.review_pause(now);
+        }
         let suspending = self.review_suspension(now);
         let (sending, is_compared) = (self.inputs.waiting(), || self.detector.has_compared_all());
         let has_turn = suspending.unwrap_or_else(|| {

@@ -7,7 +7,7 @@ use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{SnapshotClaim, SnapshotHeader};
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::StoredSnapshot;
-use ironfield_protocol::{Time, TurnNumber};
+use ironfield_protocol::{SeatSet, Time, TurnNumber};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -16,12 +16,20 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// An archive that has refused a snapshot for this long is given up on.
 const RETRIED_FOR: Duration = Duration::from_secs(600);
 
+/// How much play a request waits for an open vote, if an older snapshot can be had. A vote of a slow match with a
+/// seat away can outlast the request.
+const VOTE_WAIT: Duration = Duration::from_secs(8);
+
 /// How long the end of a write is remembered, for those who are asking about it.
 const SETTLED_FOR: Duration = Duration::from_secs(3);
 
 /// The snapshots that are on their way to the archive.
 #[derive(Debug, Default)]
-pub(super) struct ArchiveWrites(Vec<Write>);
+pub(super) struct ArchiveWrites {
+    all: Vec<Write>,
+    /// The seats that were attached at the last tick of a pause.
+    attached_in_pause: SeatSet,
+}
 
 /// The archiving of the newest snapshot of a turn below `before` that can be had.
 #[derive(Debug)]
@@ -41,19 +49,20 @@ enum Stage {
 
 impl ArchiveWrites {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.all.is_empty()
     }
 
     pub fn begin(&mut self, now: Time, before: TurnNumber) {
-        if self.0.iter().all(|it| it.before != before) {
-            self.0.push(Write { before, since: now, stage: Stage::Due(now) });
+        if self.all.iter().all(|it| it.before != before) {
+            self.all.push(Write { before, since: now, stage: Stage::Due(now) });
         }
     }
 
     /// The `before` of a write that needs its snapshot found. Answer with [`ArchiveWrites::found`].
     pub fn next_to_find(&mut self, now: Time) -> Option<TurnNumber> {
-        self.0.retain(|it| !matches!(it.stage, Stage::Settled(_, at) if now - at >= SETTLED_FOR));
-        let write = self.0.iter_mut().find(|it| matches!(it.stage, Stage::Due(at) if at <= now))?;
+        self.all.retain(|it| !matches!(it.stage, Stage::Settled(_, at) if now - at >= SETTLED_FOR));
+        let write =
+            self.all.iter_mut().find(|it| matches!(it.stage, Stage::Due(at) if at <= now))?;
         write.stage = Stage::Finding;
         Some(write.before)
     }
@@ -65,7 +74,7 @@ impl ArchiveWrites {
         before: TurnNumber,
         snapshot: Option<StoredSnapshot>,
     ) -> Option<RoomEffect> {
-        let write = self.0.iter_mut().find(|it| it.before == before)?;
+        let write = self.all.iter_mut().find(|it| it.before == before)?;
         let unarchived = snapshot.filter(|it| !room.state.saves.is_archived(it.header.claim));
         write.stage = match unarchived {
             Some(stored) => Stage::Writing(stored.header.claim),
@@ -75,7 +84,7 @@ impl ArchiveWrites {
     }
 
     fn written(&mut self, now: Time, claim: SnapshotClaim, is_safe: bool) {
-        for write in self.0.iter_mut().filter(|it| it.stage == Stage::Writing(claim)) {
+        for write in self.all.iter_mut().filter(|it| it.stage == Stage::Writing(claim)) {
             write.stage = match is_safe || now - write.since >= RETRIED_FOR {
                 true => Stage::Settled(is_safe.then_some(claim), now),
                 false => Stage::Due(now + RETRY_AFTER),
@@ -95,15 +104,16 @@ impl Sequencer {
     ) -> Poll<Option<TurnNumber>> {
         let (votes, saves) = (&room.state.snapshot_votes, &room.state.saves);
         let is_voting = votes.iter().any(|vote| vote.turn < before && !vote.is_closed());
-        if is_voting && room.phase() == Phase::Playing {
+        let newest = room.winners(before).next().map(|it| it.claim);
+        let waited = self.spec.period() * room.turns().saturating_sub(before);
+        if is_voting && room.phase() == Phase::Playing && (waited < VOTE_WAIT || newest.is_none()) {
             return Poll::Pending;
         }
-        let newest = room.winners(before).next().map(|it| it.claim);
         let Some(wanted) = newest.filter(|&claim| !saves.is_archived(claim)) else {
             return Poll::Ready(newest.map(|claim| claim.turn));
         };
         let (writes, before) = (&mut self.uploads.archive_writes, wanted.turn + 1);
-        match writes.0.iter().find(|it| it.before == before).map(|it| it.stage) {
+        match writes.all.iter().find(|it| it.before == before).map(|it| it.stage) {
             Some(Stage::Settled(claim, _)) if claim.is_none_or(|it| saves.is_archived(it)) => {
                 return Poll::Ready(claim.map(|claim| claim.turn));
             }
@@ -118,6 +128,24 @@ impl Sequencer {
         if Needs::<2>::met_by_scope().is_some() {
             self.uploads.archive_writes.begin(now, self.record.state.turns);
             self.uploads_idle = false;
+        }
+    }
+
+    /// Seeks the snapshot of an official's pause again whenever one of its backers connects. The first search may have
+    /// ended with another leader, or found nobody.
+    pub(super) fn review_pause(&mut self, now: Time) {
+        let (state, writes) = (&self.record.state, &mut self.uploads.archive_writes);
+        let attached = self.lifecycle.attached();
+        let came = attached - std::mem::replace(&mut writes.attached_in_pause, attached);
+        if came.is_empty() || !state.officials.has_paused() || self.suspension.is_some() {
+            return;
+        }
+        let newest = state.snapshot_votes.iter().rev().find_map(|vote| vote.winner());
+        if newest.is_some_and(|(claim, backers)| {
+            !state.saves.is_archived(claim) && !(backers & came).is_empty()
+        }) {
+            writes.all.retain(|it| !matches!(it.stage, Stage::Settled(..)));
+            self.archive_for_pause(now);
         }
     }
 

@@ -40,7 +40,7 @@ impl Suspension {
         Some(Box::new(Suspension { last_turn, since: now, before: last_turn + 1, archived: 0 }))
     }
 
-    /// Lets the match end with the snapshots that are archived by now.
+    /// Lets the match end after its last turn of play, with the snapshots that are archived by now.
     pub fn cut_short(&mut self) {
         self.before = 0;
     }
@@ -64,16 +64,22 @@ impl Sequencer {
     /// Takes the place of the lifecycle's review while the snapshot is collected, and then says whether the tick
     /// has a turn.
     pub(super) fn review_suspension(&mut self, now: Time) -> Option<bool> {
-        let suspension = self.suspension.as_mut().filter(|it| it.before > 0)?;
+        let suspension = self.suspension.as_mut()?;
         let record = &mut self.record;
         if record.state.turns == suspension.last_turn {
             if record.state.phase == Phase::Paused {
                 record.event(Event::Resumed);
             }
             record.add_announcements();
+            for seat in (record.state.attendance.leaving - record.state.left).iter() {
+                record.event(Event::Left { seat });
+            }
             record.event(Event::Paused);
             suspension.since = now;
             return Some(true);
+        }
+        if suspension.before == 0 {
+            return None;
         }
         // A vote's time is counted in turns, and no more of those come.
         if now - suspension.since >= RECONNECT_GRACE {

@@ -1,7 +1,7 @@
 //! Snapshots that take a while to upload, suspension, and forks.
 
 use crate::table::{TRUE, Table, claim, seats, spec};
-use ironfield_core_room::{Order, OrderError, Room, UploadPolicy, heritable};
+use ironfield_core_room::{Announcement, Order, OrderError, Room, UploadPolicy, heritable};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::format::Needs;
@@ -315,4 +315,72 @@ fn a_game_that_takes_a_suspension_for_its_whistle_gets_no_agreed_result() {
     (0..2).for_each(|seat| table.finish_with(seat, b"seat 0 is ahead"));
     table.run(30);
     assert_eq!(table.room.result().agreement, Some(Agreement::Unconfirmed));
+}
+
+/// The events of the last turn that a fork of the ended match has.
+fn last_of_play(table: &Table) -> Vec<Event> {
+    let ending = table.when(|it| matches!(it, Event::Ending { .. }))[0];
+    table.events().into_iter().filter(|(turn, _)| turn + 1 == ending).map(|(_, it)| it).collect()
+}
+
+fn paused(count: u8) -> Table {
+    let mut table = Table::playing(spec(count));
+    table.pause().unwrap();
+    table.run(2);
+    table
+}
+
+#[test]
+fn an_end_that_follows_a_suspension_at_once_leaves_the_fork_every_answered_input() {
+    let mut table = paused(2);
+    let (needs, announcement) =
+        (Needs::met_by(table.format).unwrap(), Announcement::Input(vec![9]));
+    table.order(Order::Announce { needs, key: 1, announcement, vacancy: None }).unwrap();
+    table.sequencer.suspend(table.now, needs).unwrap();
+    table.sequencer.request_end();
+    table.run(2);
+    assert!(last_of_play(&table).contains(&Event::BackendInput { payload: vec![9] }));
+}
+
+#[test]
+fn seats_that_go_in_the_pause_before_a_suspension_leave_in_its_last_turn_and_have_no_vote() {
+    let mut table = paused(4);
+    table.act(2, Action::Leave);
+    table.order(Order::Remove(Seat(3), PassGeneration(0))).unwrap();
+    table.run(1);
+    suspend(&mut table).unwrap();
+    vouch(&mut table, 0..2, &SMALL[0]);
+    conclude(&mut table);
+    assert_eq!(last_of_play(&table)[1..3], [2, 3].map(|it| Event::Left { seat: Seat(it) }));
+    assert_eq!(archived(&table.room), [2]);
+}
+
+#[test]
+fn a_save_does_not_wait_out_the_votes_of_a_slow_match_with_a_seat_away() {
+    let mut table = Table::playing(MatchSpec { turn_hz: 1, snapshot_every_turns: 5, ..spec(3) });
+    table.vanish(2);
+    for turn in (5..=50).step_by(5) {
+        table.run_through(turn);
+        vouch(&mut table, 0..2, &SMALL[0]);
+    }
+    let is_saved_in_time = (0..15).any(|_| {
+        let next = table.now + table.room.spec().period();
+        upload_until(&mut table, &SMALL[1], |_, _| 2000, |it| it.now >= next);
+        table.sequencer.archive_snapshot(table.now, &table.room, 51).is_ready()
+    });
+    assert!(is_saved_in_time && !archived(&table.room).is_empty());
+}
+
+#[test]
+fn the_snapshot_of_an_officials_pause_is_archived_by_the_next_leader_whenever_its_players_find_it()
+{
+    for ticks_away in [0, 100] {
+        let mut table = with_snapshot(2, &SMALL[0]);
+        table.pause().unwrap();
+        table.fail_over();
+        table.run(ticks_away);
+        table.seat_everyone();
+        upload_until(&mut table, &SMALL[1], |_, _| 2000, |it| archived(&it.room) == [600]);
+        assert_eq!(table.room.phase(), Phase::Paused);
+    }
 }
