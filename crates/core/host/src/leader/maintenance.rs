@@ -142,7 +142,7 @@ impl Leading<'_> {
     }
 
     /// Moves a room one step towards being released. An ended match is never released before the
-    /// archive has it.
+    /// archive has it, and the evidence of its divergences.
     fn retire(&mut self, slot: Slot, hosted: &Hosted) -> Option<Retirement> {
         let now = self.cx.now;
         let led = self.leader.led(slot)?;
@@ -157,7 +157,9 @@ impl Leading<'_> {
             led.watched_at = now;
         }
         let (retirement, watched_at) = (led.retirement, led.watched_at);
+        let holds_evidence = || led.sequencer.as_ref().is_some_and(|it| it.holds_evidence());
         let next = match retirement {
+            Retirement::Archived { .. } if holds_evidence() => retirement,
             Retirement::Live if hosted.is_over() => {
                 // This saves that its end is committed. Otherwise a hold would doubt that, and release the match.
                 self.consensus.propose(&Command::Barrier, self.cx);
@@ -208,6 +210,7 @@ impl Leading<'_> {
         {
             led.retirement = Retirement::Archived { ended_at: at };
             self.cx.stats.matches_archived += 1;
+            self.tell_sequencer(id, Sequencer::match_archived);
         }
     }
 

@@ -98,6 +98,7 @@ pub struct Cell {
     pub repairs_fail: bool,
     pub archive_is_down: bool,
     pub archived: BTreeSet<MatchId>,
+    pub evidence: BTreeSet<EvidenceId>,
     /// The turns of each prefix that was archived, in order. Those of the watched match are checked.
     pub prefixes: Vec<(MatchId, u32)>,
     /// Changes the settings of every host that starts from now on.
@@ -668,10 +669,12 @@ impl Cell {
                 };
                 Done::ReportsScanned { token, answer: job.run(read) }
             }
-            Job::CheckSnapshot { .. }
-            | Job::ArchiveSnapshot { .. }
-            | Job::ReadSnapshot(_)
-            | Job::ArchiveEvidence { .. } => {
+            Job::ArchiveEvidence { task, .. } => {
+                let ok = !self.archive_is_down;
+                self.evidence.extend(ok.then_some(task.id));
+                Done::EvidenceArchived { task, ok }
+            }
+            Job::CheckSnapshot { .. } | Job::ArchiveSnapshot { .. } | Job::ReadSnapshot(_) => {
                 panic!("no story needs {job:?}")
             }
         };

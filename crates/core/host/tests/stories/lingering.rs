@@ -2,9 +2,11 @@
 
 use crate::cell::Cell;
 use ironfield_core_host::{Call, Input};
+use ironfield_protocol::client::Action;
 use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::parts::Part;
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
-use ironfield_protocol::{MatchId, NodeId};
+use ironfield_protocol::{MatchId, NodeId, Seat, StateHash, frame};
 
 const READER: FeedId = FeedId(1000);
 
@@ -97,4 +99,50 @@ fn a_client_cannot_keep_an_ended_match_on_a_disk_that_is_out_of_room() {
     cell.give(follower, Input::OutOfRoom(true));
     cell.run_ms(1000);
     assert!(cell.closed.contains(&READER));
+}
+
+/// Both seats of a duel have diverged and given their parts, and it has ended, all while the archive is down.
+fn ended_with_evidence_in_hand() -> (Cell, NodeId) {
+    let mut cell = hasty_cell();
+    let ((id, [leader, ..]), feed) = (cell.play(), cell.feed());
+    cell.archive_is_down = true;
+    let seats = [0, 1].map(|it| (Seat(it), StateHash::from(u64::from(it))));
+    for (seat, hash) in seats {
+        let ((epoch, generation, next_turn, login, link), conn) =
+            (Default::default(), seat.0.into());
+        cell.tell(
+            leader,
+            &ToHost::Attach { feed, seat, conn, epoch, generation, next_turn, login, link },
+        );
+        cell.tell(leader, &ToHost::Act { feed, seat, action: Action::Report { turn: 0, hash } });
+    }
+    cell.run_ms(1000);
+    for (seat, hash) in seats {
+        let (needs, mut parts) = (Needs::met_by(Format::NEWEST).unwrap(), Vec::new());
+        frame::put_value(&mut parts, &vec![Part { name: "units".into(), hash }]);
+        cell.tell(leader, &ToHost::Parts { needs, feed, seat, turn: 0, hash, parts: &parts });
+    }
+    cell.call(leader, Call::End(id)).unwrap();
+    (cell, leader)
+}
+
+#[test]
+fn the_evidence_of_an_ended_match_outlasts_an_outage_of_the_archive() {
+    for outage_s in [90, 100, 700] {
+        let (mut cell, leader) = ended_with_evidence_in_hand();
+        cell.idle_s(outage_s);
+        cell.archive_is_down = false;
+        cell.idle_s(5);
+        assert_eq!((cell.evidence.len(), cell.stats(leader).rooms_led), (2, 0), "{outage_s} s");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the evidence was lost with its leader")]
+fn the_evidence_of_an_ended_match_outlasts_its_leader_in_an_outage_of_the_archive() {
+    let (mut cell, leader) = ended_with_evidence_in_hand();
+    cell.restart(leader);
+    cell.archive_is_down = false;
+    cell.idle_s(60);
+    assert!(cell.evidence.len() == 2, "the evidence was lost with its leader");
 }

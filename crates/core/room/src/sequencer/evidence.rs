@@ -17,12 +17,14 @@ use ironfield_protocol::upstream::StoredSnapshot;
 use ironfield_protocol::{Seat, SeatSet, StateHash, Time, TurnNumber};
 use std::time::Duration;
 
-/// For how long a leader asks the seats, and for how long it then waits for an upload or for the archive.
+/// For how long a leader asks the seats, and for how long it then waits for an upload, or for an archive that has
+/// taken the match itself.
 const ASKED_FOR: Duration = Duration::from_secs(60);
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(600);
 
 /// The time between two rounds of asking, or two tries at the archive.
 const ROUND: Duration = Duration::from_secs(2);
+const RETRIES_APART_MAX: Duration = Duration::from_secs(30);
 
 /// How long a side's other seats have to give their parts, once one has.
 const ANSWERS_WITHIN: Duration = Duration::from_secs(10);
@@ -51,6 +53,10 @@ pub(super) struct Collection {
     answers: Vec<(Vec<Part>, SeatSet)>,
     answers_close_at: Time,
     upload_retries: u8,
+    /// Whether the evidence was there to be archived when it was last due.
+    is_in_hand: bool,
+    /// When the archive took the ended match, and so showed that it works.
+    match_archived_at: Time,
 }
 
 impl Collection {
@@ -64,7 +70,14 @@ impl Collection {
             answers: Vec::new(),
             answers_close_at: Time::NEVER,
             upload_retries: 0,
+            is_in_hand: false,
+            match_archived_at: Time::NEVER,
         }
+    }
+
+    /// Evidence in hand has no other copy, so it outlasts any outage of the archive.
+    fn is_given_up(&self, now: Time) -> bool {
+        now - if self.is_in_hand { self.match_archived_at } else { self.since } >= GIVEN_UP_AFTER
     }
 
     /// The searches that earlier leaders left unfinished.
@@ -77,6 +90,7 @@ impl Collection {
 
     /// Only what is saved counts here, so that the archive gets nothing about a flag that is then lost.
     fn poll(&mut self, now: Time, room: &Room, uploads: &mut Uploads) -> Option<RoomEffect> {
+        self.is_in_hand = false;
         let postmortem = room.state.postmortems.as_ref()?.get(self.id.turn)?;
         let seats = postmortem.sides.iter().find(|side| side.hash == self.id.side)?.seats;
         let may_ask = now - self.since < ASKED_FOR && !room.is_ended();
@@ -96,7 +110,7 @@ impl Collection {
                 }
             }
         };
-        self.due = Time::NEVER;
+        (self.due, self.is_in_hand) = (Time::NEVER, true);
         Some(RoomEffect::ArchiveEvidence(self.id, Box::new(evidence)))
     }
 
@@ -190,9 +204,26 @@ impl Sequencer {
     }
 
     pub(super) fn collect_evidence(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {
-        self.collections.retain(|it| now - it.since < GIVEN_UP_AFTER);
+        self.collections.retain(|it| !it.is_given_up(now));
         let mut due = self.collections.iter_mut().filter(|it| it.due <= now);
         due.find_map(|it| it.poll(now, room, &mut self.uploads))
+    }
+
+    /// Whether to release the match would lose evidence that its seats have given.
+    pub fn holds_evidence(&self) -> bool {
+        self.collections.iter().any(|it| it.is_in_hand || !it.answers.is_empty())
+    }
+
+    /// Notes that the archive has taken the ended match, so that it will take the evidence too.
+    pub fn match_archived(&mut self, now: Time) {
+        for collection in &mut self.collections {
+            collection.match_archived_at = now;
+            // No more answers can come.
+            collection.answers_close_at = collection.answers_close_at.min(now);
+            if collection.due != Time::NEVER {
+                collection.due = now;
+            }
+        }
     }
 
     /// Takes the answer to a [`RoomEffect::ArchiveEvidence`].
@@ -200,7 +231,8 @@ impl Sequencer {
         let Some(at) = self.collections.iter().position(|it| it.id == id) else { return };
         if !is_safe {
             let collection = &mut self.collections[at];
-            return collection.due = now + ROUND.max((now - collection.since) / 4);
+            let failing = now - collection.since;
+            return collection.due = now + (failing / 4).clamp(ROUND, RETRIES_APART_MAX);
         }
         self.collections.remove(at);
         if self.record.state.phase != Phase::Ended {
