@@ -73,8 +73,10 @@ impl SeatResult {
                 player: before(at).and_then(|it| it.player.clone()),
                 removed: before(at).is_some_and(|it| it.exit == Some(Exit::Removed)),
                 open: at == 0,
+                occupants: self.occupants[..at].to_vec(),
                 ..SeatResult::default()
             };
+            self.occupants.last_mut().into_iter().for_each(|last| last.exit = None);
         }
     }
 }

@@ -4,9 +4,11 @@
 //! is already shipped cannot read a spec with more fields. Only servers see what is here.
 
 use crate::api::Relative;
-use crate::format::Since;
-use crate::{MatchSpec, SeatSet};
+use crate::format::{OptionalSince, Since};
+use crate::limits::OUTCOME_BYTES_MAX;
+use crate::{MatchSpec, Occupant, Outcome, Seat, SeatSet, TurnNumber};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// The longest id of a player, in bytes of UTF-8.
 pub const PLAYER_ID_BYTES_MAX: usize = 64;
@@ -26,6 +28,22 @@ pub struct Registration {
     /// The match that this one is a fork of.
     #[serde(default, with = "Since::<2>")]
     pub parent: Option<Relative>,
+    /// What the seats take over with the recorded turns. An entry of an earlier format lacks it on every replica.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub inherited: BTreeMap<Seat, InheritedSeat>,
+}
+
+/// What a seat takes over from the match whose turns it begins with, and those turns do not say.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InheritedSeat {
+    /// Everybody who has had the seat, if it has changed hands.
+    pub occupants: Vec<Occupant>,
+    /// Whether its player left after the last of the turns, in a lobby or a pause.
+    pub has_departed: bool,
+    /// Whether its player said that the game was over, and then left.
+    pub has_finished: bool,
+    /// The outcome of a player who has left, and how many turns the match had when it was given.
+    pub outcome: Option<(Outcome, TurnNumber)>,
 }
 
 /// How a match treats players who do not come, do not stay or do not finish.
@@ -73,6 +91,9 @@ pub enum RegistrationError {
     /// The named time is below the given least value, or over a day.
     #[error("`{0}` must be from {1} to {TIMEOUT_S_MAX}")]
     Time(&'static str, u32),
+    /// An uploaded replay's result has a seat, a player's id or an outcome that no match could have had.
+    #[error("what the replay's result says of seat {0} is beyond the limits of a match")]
+    Inherited(Seat),
 }
 
 impl Registration {
@@ -94,6 +115,15 @@ impl Registration {
             return Err(RegistrationError::PlayerCount(spec.seats));
         }
         self.players.iter().filter(|id| !id.is_empty()).try_for_each(|id| check_player_id(id))?;
+        for (&seat, InheritedSeat { occupants, outcome, .. }) in &self.inherited {
+            if seat.0 >= spec.seats
+                || occupants.iter().flat_map(|it| &it.player).any(|id| check_player_id(id).is_err())
+                || occupants.iter().skip(1).any(|it| it.from_turn.is_none())
+                || outcome.as_ref().is_some_and(|(it, _)| it.0.len() > OUTCOME_BYTES_MAX)
+            {
+                return Err(RegistrationError::Inherited(seat));
+            }
+        }
         check_time("disconnect_pause_s", self.policy.disconnect_pause_s, 0)?;
         check_time("finish_timeout_s", self.policy.finish_timeout_s, 1)
     }

@@ -14,6 +14,7 @@
 
 mod announcements;
 mod endings;
+mod heritage;
 mod hold;
 mod officials;
 mod postmortems;
@@ -34,6 +35,7 @@ mod withdrawals;
 
 pub use announcements::Announcement;
 pub use endings::{END_RULES, EndRule, EndWait};
+pub use heritage::{Heritage, HeritageError, LogReader};
 pub use officials::{Order, OrderError, Vacancy};
 pub use postmortems::{EvidenceId, EvidenceKind};
 pub use room::{PreloadError, Room};

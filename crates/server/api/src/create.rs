@@ -6,7 +6,7 @@ mod introductions;
 use crate::admission::{Demand, RequestId};
 use crate::leader::{AtCore, AtLeader, CoreResult, status_in, unexpected};
 use crate::matches::Inspect;
-use crate::recorded::{LastInputs, Piece, Recorded};
+use crate::recorded::{Piece, Recorded};
 use crate::rpc::Rpc;
 use crate::saves::rpcs::EnsureUpgraded;
 use crate::seed::Seed;
@@ -18,7 +18,7 @@ use ironfield_core_host::{
 };
 use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase, ProblemCode};
 use ironfield_protocol::registration::Registration;
-use ironfield_protocol::{CellId, Digest, PassGeneration, SeatSet, frame};
+use ironfield_protocol::{CellId, Digest, MatchId, SeatSet, frame};
 use ironfield_server_membership::{Stage, View};
 use ironfield_server_net::clock;
 use serde::{Deserialize, Serialize};
@@ -32,16 +32,25 @@ pub enum Loading {
     GoesOn,
 }
 
+/// When a match is made, if no earlier request has made it.
+pub enum Making {
+    Always,
+    InFormat2,
+    Never(Error),
+}
+
 /// Checks a request, and returns the match that it asks for, with no key.
-pub fn new_match(request: &CreateMatch, log: &Option<Recorded>) -> Result<NewMatch> {
+pub fn new_match(request: &CreateMatch, log: Option<&Recorded>) -> Result<NewMatch> {
     let CreateMatch { spec, label, players, policy, cell, region, .. } = request.clone();
     spec.check().map_err(Error::bad_request)?;
     if label.len() > LABEL_BYTES_MAX {
         return Err(Error::bad_request(format_args!("`label` is over {LABEL_BYTES_MAX} bytes")));
     }
-    let removed = log.as_ref().map(|log| log.removed).unwrap_or_default();
     let players = Registration::players_of(&players).map_err(Error::bad_request)?;
-    let registration = Registration { players, policy, removed, parent: None };
+    let mut registration = Registration { players, policy, ..Registration::default() };
+    if let Some(log) = log {
+        log.heritage.pass_on(&mut registration).map_err(Error::bad_request)?;
+    }
     registration.check(&spec).map_err(Error::bad_request)?;
     Ok(NewMatch { spec, label, registration, recorded: log.is_some(), key: None, cell, region })
 }
@@ -54,17 +63,21 @@ impl Node {
         key: Option<&[u8]>,
         request: CreateMatch,
         seed: Seed,
-        log: Option<Recorded>,
+        log: Option<&Recorded>,
     ) -> Result<Created> {
-        let mut wanted = new_match(&request, &log)?;
+        let mut wanted = new_match(&request, log)?;
         let lifetime = passes::lifetime(request.ticket_ttl_s)?;
         wanted.key = key
-            .map(|key| (Digest::of(key), fingerprint(&request, &wanted.registration, seed, &log)));
+            .map(|key| (Digest::of(key), fingerprint(&request, &wanted.registration, seed, log)));
         wanted.spec.seed = seed.choose(wanted.spec.seed);
-        let last_inputs = log.as_ref().map(|log| log.last_inputs.clone()).unwrap_or_default();
+        let making = match log.is_some_and(|it| it.heritage.has_announcements) {
+            true => Making::InFormat2,
+            false => Making::Always,
+        };
         let open = wanted.registration.open_seats();
-        let status = self.preload(self.run_creation(wanted).await?, log, Loading::Ends).await?;
-        self.with_first_passes(status, open, &last_inputs, lifetime).await
+        let status = self.run_creation(wanted, making).await?;
+        let status = self.preload(status, log, Loading::Ends).await?;
+        self.with_first_passes(status, open, log, lifetime).await
     }
 
     /// Adds the first players' passes. A late retry must not hand one of them a pass for a seat that has
@@ -73,16 +86,20 @@ impl Node {
         &self,
         status: MatchStatus,
         open: SeatSet,
-        last_inputs: &LastInputs,
+        log: Option<&Recorded>,
         lifetime: Duration,
     ) -> Result<Created> {
-        let first = |seat| (seat, PassGeneration::first_after(last_inputs.get(&seat).copied()));
+        let first = |seat| (seat, log.map(|it| it.heritage.first_passes[seat]).unwrap_or_default());
         let seats = (SeatSet::all(status.spec.seats) - open).iter().map(first);
         let passes = self.seat_passes(&status, seats, lifetime).await?;
         Ok(Created { status, passes })
     }
 
-    pub(crate) async fn run_creation(&self, wanted: NewMatch) -> Result<MatchStatus> {
+    pub(crate) async fn run_creation(
+        &self,
+        wanted: NewMatch,
+        making: Making,
+    ) -> Result<MatchStatus> {
         match wanted.cell {
             Some(cell) => self.ensure_cell_exists(cell)?,
             None if wanted.key.is_some() => self.ensure_homes_of_keys_known()?,
@@ -93,8 +110,8 @@ impl Node {
         let known = self.known_cells(&view);
         let near = region_for(&wanted, &view, &known)?;
         let demand = Demand::Match { seats: wanted.spec.seats, turn_hz: wanted.spec.turn_hz };
-        let is_fork = wanted.registration.parent.is_some();
-        let mut admission = Admission { demand, is_fork, decided: BTreeMap::new() };
+        let needs_format_2 = matches!(making, Making::InFormat2);
+        let mut admission = Admission { demand, needs_format_2, decided: BTreeMap::new() };
         let (mut creation, mut step) =
             Creation::begin(wanted, &known, near, clock::now(), &mut rng);
         // The cause of the latest refusal, if it did not come from a core. It tells a caller more.
@@ -111,13 +128,17 @@ impl Node {
                 Step::Created(status) => return Ok(*status),
                 Step::Archived(id) => return self.call_cell(id.cell(), &Inspect(id)).await,
                 Step::Refused(refusal @ Refusal::Disbanded(id)) => {
-                    return match self.call_cell(self.cell_to_read(id), &Inspect(id)).await {
-                        Err(error) if error.code() == ProblemCode::NotFound => Err(refusal.into()),
-                        answer => answer,
-                    };
+                    return self.status_or(id, refusal.into()).await;
                 }
                 Step::Refused(refusal) => return Err(failure.unwrap_or_else(|| refusal.into())),
             };
+            match (&making, &call) {
+                (Making::Never(why), Call::Place) => return Err(why.clone()),
+                (Making::Never(why), Call::Create { id, .. }) => {
+                    return self.status_or(*id, why.clone()).await;
+                }
+                _ => {}
+            }
             // Only a new match is allocated, so a retry gets its match from a full cell too.
             if call == Call::Allocate
                 && let Err(no_room) = admission.in_cell(self, cells[0]).await
@@ -131,6 +152,14 @@ impl Node {
             failure = answers.iter().find_map(|answer| answer.as_ref().err()).cloned();
             let answers = answers.into_iter().map(|it| it.unwrap_or(Err(Refusal::Unavailable)));
             step = creation.on_answers(answers.collect(), clock::now());
+        }
+    }
+
+    /// A match's status, or `otherwise` if there is no such match.
+    async fn status_or(&self, id: MatchId, otherwise: Error) -> Result<MatchStatus> {
+        match self.call_cell(self.cell_to_read(id), &Inspect(id)).await {
+            Err(error) if error.code() == ProblemCode::NotFound => Err(otherwise),
+            answer => answer,
         }
     }
 
@@ -172,7 +201,7 @@ impl Node {
     pub(crate) async fn preload(
         &self,
         mut status: MatchStatus,
-        log: Option<Recorded>,
+        log: Option<&Recorded>,
         then: Loading,
     ) -> Result<MatchStatus> {
         let id = status.id;
@@ -225,7 +254,7 @@ fn no_key_group(cell: CellId, why: &Error) -> Error {
 /// The admission of one new match. Each cell is asked once, however often allocation is retried.
 struct Admission {
     demand: Demand,
-    is_fork: bool,
+    needs_format_2: bool,
     decided: BTreeMap<CellId, Result<()>>,
 }
 
@@ -236,7 +265,7 @@ impl Admission {
         }
         let decision = if *node.membership.view().stage(cell) == Stage::Open {
             async {
-                if self.is_fork {
+                if self.needs_format_2 {
                     node.call_cell(cell, &EnsureUpgraded).await?;
                 }
                 node.admit(cell, self.demand, RequestId::random()).await
@@ -255,10 +284,10 @@ fn fingerprint(
     request: &CreateMatch,
     registration: &Registration,
     seed: Seed,
-    log: &Option<Recorded>,
+    log: Option<&Recorded>,
 ) -> Digest {
     let mut bytes = Vec::new();
-    let last_piece = log.as_ref().map(|log| &log.last_piece);
+    let last_piece = log.map(|log| &log.last_piece);
     frame::put_value(&mut bytes, &(&request.spec, seed, &request.label, request.cell, last_piece));
     request.spec.oldest_format().scope(|| frame::put_value(&mut bytes, registration));
     request.region.iter().for_each(|region| frame::put_value(&mut bytes, region));

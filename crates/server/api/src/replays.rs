@@ -11,6 +11,7 @@ use ironfield_protocol::replay::{Codec, stream};
 use ironfield_protocol::{MatchId, MatchResult, Remarks, TurnNumber};
 use ironfield_server_archive::streaming::Waiter;
 use ironfield_server_archive::{Blob, Lookup, Name, Part};
+use ironfield_server_net::keys::Scope;
 use serde::{Deserialize, Serialize};
 use std::io::Read;
 use std::time::{Duration, Instant};
@@ -61,6 +62,28 @@ impl Node {
         let reader = reader.await.map_err(Error::unavailable)?;
         let reader = reader.map_err(|error| Error::caused_by("the stored replay", error))?;
         Ok(ReplayFile { reader, len: None })
+    }
+
+    /// Fails if the match begins with the turns of one that is not over, which its replay would give away.
+    pub(crate) async fn ensure_ancestors_over(&self, id: MatchId) -> Result<()> {
+        let inspect = async |id| self.call_cell(self.cell_to_read(id), &Inspect(id)).await;
+        let mut status = inspect(id).await?;
+        while let Some(parent) = status.parent.filter(|it| it.turns > 0) {
+            status = match inspect(parent.id).await {
+                // A live match never gets a 404, so this one has expired.
+                Err(error) if error.code() == ProblemCode::NotFound => break,
+                status => status?,
+            };
+            if !status.room.phase.is_over() {
+                return Err(Error::conflict(format_args!(
+                    "the replay begins with the turns of match {}, which has not ended; until it has, \
+                     that takes a key with the scope {}",
+                    parent.id,
+                    Scope::Matchmaker
+                )));
+            }
+        }
+        Ok(())
     }
 }
 

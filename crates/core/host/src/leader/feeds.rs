@@ -132,7 +132,10 @@ impl Leading<'_> {
                 );
             }
             ToHost::Attach { seat, conn, epoch, next_turn, link, generation, login, .. }
-                if seat.0 < hosted.room.spec().seats =>
+                if seat.0 < hosted.room.spec().seats
+                    // The player of an assignment that the log has lost is heard, and told of the cut-off.
+                    && (!sequencer.is_open(seat)
+                        || !hosted.may_go_on() && generation > hosted.room.pass_generation(seat)) =>
             {
                 if let Some(login) = login {
                     sequencer.log_in(seat, login);

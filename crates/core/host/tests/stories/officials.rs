@@ -1,6 +1,6 @@
 //! What a leader does about a revoked pass, whatever an edge that has not heard of it sends.
 
-use crate::cell::Cell;
+use crate::cell::{Cell, create_call};
 use ironfield_core_host::{Call, CallId, Input, Order, Reply};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::turn::Turn;
@@ -219,4 +219,18 @@ fn a_follower_tells_of_a_revocation_once_and_ahead_of_the_later_turns_that_it_re
         let [relayed] = cell.relayed_before_revocations[..] else { panic!("not told once") };
         assert!(from + relayed <= status.room.turns as usize && relayed < cell.relayed.len());
     }
+}
+
+#[test]
+fn nobody_is_attached_to_an_open_seat() {
+    let (mut cell, leader) = (Cell::new(3), NodeId(1));
+    let Ok(Reply::Id(room)) = cell.call(leader, Call::Allocate) else { panic!("no id") };
+    let mut create = create_call(room, Default::default());
+    let Call::Create { registration, .. } = &mut create else { unreachable!() };
+    registration.players = vec![String::new(), "bob".into()];
+    cell.call(leader, create).unwrap();
+    open(&mut cell, leader, room);
+    (0..2).for_each(|generation| cell.tell(leader, &attach(generation)));
+    cell.run_ms(200);
+    assert_eq!((cell.attached.len(), cell.displaced.len()), (0, 2));
 }

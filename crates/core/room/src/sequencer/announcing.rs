@@ -15,6 +15,11 @@ use ironfield_protocol::{InputSeq, PassGeneration, Seat, Time, TurnNumber};
 const NUMBERS_LEFT_MIN: InputSeq = 1 << 20;
 
 impl Sequencer {
+    /// Whether the seat has yet to be assigned its first player.
+    pub fn is_open(&self, seat: Seat) -> bool {
+        self.record.state.seating.open.contains(seat)
+    }
+
     /// Checks an announcement, and returns `false` if it has been made already.
     pub(super) fn is_new_announcement(
         &self,

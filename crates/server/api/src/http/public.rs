@@ -14,7 +14,7 @@ use crate::health::{CheckHealth, GetReport};
 use crate::matches::Inspect;
 use crate::members::RunOf;
 use crate::passes::BroadcastRequest;
-use crate::recorded::{Recorded, Resumed, blocking};
+use crate::recorded::{Recorded, blocking};
 use crate::results::FeedQuery;
 use crate::rpc::Rpc;
 use crate::saves::ForkRequest;
@@ -205,12 +205,14 @@ async fn resume(
     let policy = request.policy();
     let ResumeMatch { turns, label, start_timeout_s, cell, region, ticket_ttl_s, .. } = request;
     // The check goes on if the caller hangs up, so it takes the slot with it.
-    let (Resumed { mut header, log, players }, _slot) =
-        blocking(move || Ok((Recorded::check(&file, turns, None)?, slot))).await?;
+    let (log, _slot) = blocking(move || Ok((Recorded::check(file, turns, None)?, slot))).await?;
+    let (mut header, players) =
+        (log.header.clone(), log.heritage.players().map_err(Error::bad_request)?);
     header.spec.start_timeout_s = start_timeout_s.unwrap_or(header.spec.start_timeout_s);
     let label = label.unwrap_or(header.label);
     let request =
         CreateMatch { spec: header.spec, label, players, policy, cell, region, ticket_ttl_s };
+    let log = Some(&log).filter(|it| it.heritage.turns > 0);
     node.create(key.as_deref(), request, Seed::Given, log).await.map(created)
 }
 
@@ -381,6 +383,9 @@ async fn download(
         Some(_) => return Err(Error::bad_request("`version` must be 1 or 2")),
     };
     let slot = node.limits.shares.take(api_key, Resource::Download).await?;
+    if api_key.scope == Scope::ReadOnly {
+        node.ensure_ancestors_over(id).await?;
+    }
     Ok(super::download::respond(node.replay(id, packing.codec, with_result).await?, slot))
 }
 

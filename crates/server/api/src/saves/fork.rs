@@ -5,14 +5,15 @@
 
 use super::ForkRequest;
 use super::rpcs::{AddFork, AssembleSoFar, EnsureUpgraded, GetSnapshot, PutSnapshot};
-use crate::create::{Loading, new_match};
+use crate::create::{Loading, Making, new_match};
 use crate::matches::Inspect;
-use crate::recorded::{Recorded, Resumed, blocking};
+use crate::recorded::{Recorded, blocking};
 use crate::replays::Download;
 use crate::{Error, Node, Result, leader, passes};
 use ironfield_core_host::{Refusal, SaveCall, heritable};
+use ironfield_core_room::Heritage;
 use ironfield_protocol::api::{ArchivedSnapshot, Created, MatchStatus, Phase, Relative};
-use ironfield_protocol::{Digest, MatchId, Seat, SeatSet, TurnNumber};
+use ironfield_protocol::{Digest, MatchId, Seat, SeatResult, SeatSet, TurnNumber};
 
 impl Node {
     /// Forks a match, or finds the fork that an earlier request with the same `key` made.
@@ -25,34 +26,33 @@ impl Node {
         let inspect = async || self.call_cell(self.cell_to_read(id), &Inspect(id)).await;
         let parent = inspect().await?;
         // A bad request is refused before any turn is fetched.
-        let settings = request.settings(&parent, &[])?;
+        let settings = request.settings(&parent, &Heritage::default())?;
         let lifetime = passes::lifetime(settings.ticket_ttl_s)?;
-        new_match(&settings, &None)?;
+        let asked = new_match(&settings, None)?;
+        let left_open = asked.registration.open_seats();
         let needs = self.call_cell(self.cell_to_read(id), &EnsureUpgraded).await?;
 
-        let Resumed { mut log, players, .. } = self.turns_of(&parent, request.turns).await?;
-        let fetched = log.as_ref().map_or(0, Recorded::turns);
-        let settings = request.settings(&parent, &players)?;
-        let mut wanted = new_match(&settings, &log)?;
+        let plan = self.turns_of(&parent, request.turns).await.and_then(|log| {
+            Ok((new_match(&request.settings(&parent, &log.heritage)?, Some(&log))?, log))
+        });
+        let (mut wanted, log, making) = match plan {
+            Ok((wanted, log)) => (wanted, Some(log), Making::InFormat2),
+            // An earlier try may have made the fork, before the parent came to this.
+            Err(why) if key.is_some() => (asked, None, Making::Never(why)),
+            Err(why) => return Err(why),
+        };
         wanted.key = key.map(|key| (Digest::of(key), request.fingerprint(id)));
-        (wanted.recorded, wanted.registration.parent) =
-            (true, Some(Relative { id, turns: fetched }));
-        if parent.room.turns == 0 {
-            // A lobby has no turns to carry its removals.
-            let seats =
-                (0..).map(Seat).zip(parent.result.clone().unwrap_or_default().as_of(0).seats);
-            wanted.registration.removed = seats.filter(|it| it.1.removed).map(|it| it.0).collect();
-        }
-        let gone = log.as_ref().map_or(SeatSet::EMPTY, |it| it.left) | wanted.registration.removed;
-        check_newcomers(&players, &settings.players, gone)?;
-        let open = wanted.registration.open_seats();
-        let mut fork = self.run_creation(wanted).await?;
-        let turns = fork.parent.map_or(fetched, |it| it.turns);
-        if turns != fetched {
-            log = self.turns_of(&inspect().await?, Some(turns)).await?.log;
-        }
+        wanted.recorded = true;
+        wanted.registration.parent =
+            log.as_ref().map(|it| Relative { id, turns: it.heritage.turns });
+        let meant = wanted.registration.parent;
+        let mut fork = self.run_creation(wanted, making).await?;
+        let turns = fork.parent.or(meant).ok_or_else(leader::unexpected)?.turns;
+        let log = match log.filter(|it| it.heritage.turns == turns) {
+            Some(log) => log,
+            None => self.turns_of(&inspect().await?, Some(turns)).await?,
+        };
 
-        let last_inputs = log.as_ref().map(|log| log.last_inputs.clone()).unwrap_or_default();
         if fork.room.phase == Phase::Loading {
             let archiving = async {
                 if !parent.room.phase.is_over() {
@@ -60,7 +60,8 @@ impl Node {
                 }
                 Ok(())
             };
-            (fork, ()) = tokio::try_join!(self.preload(fork, log, Loading::GoesOn), archiving)?;
+            (fork, ()) =
+                tokio::try_join!(self.preload(fork, Some(&log), Loading::GoesOn), archiving)?;
             // The status is read afresh, so as to heed every withdrawal so far.
             let snapshot = self.hand_down(&inspect().await?, &fork, turns).await?;
             self.call_cell(self.cell_to_read(id), &AddFork(id, Relative { id: fork.id, turns }))
@@ -68,11 +69,12 @@ impl Node {
             let finish = SaveCall::FinishFork(snapshot.map(Box::new));
             fork = self.call_until_done(needs, fork.id, finish).await?;
         }
-        self.with_first_passes(fork, open, &last_inputs, lifetime).await
+        let open: SeatSet = seats_at(&fork, turns).filter(|it| it.1.open).map(|it| it.0).collect();
+        self.with_first_passes(fork, open | left_open, Some(&log), lifetime).await
     }
 
     /// Fetches and checks the turns that a match had at this status, or the first `wanted` of them.
-    async fn turns_of(&self, parent: &MatchStatus, wanted: Option<TurnNumber>) -> Result<Resumed> {
+    async fn turns_of(&self, parent: &MatchStatus, wanted: Option<TurnNumber>) -> Result<Recorded> {
         let (id, cell) = (parent.id, self.cell_to_read(parent.id));
         let file = match parent.room.phase {
             _ if parent.turns_lost => return Err(Refusal::TurnsLost.into()),
@@ -84,8 +86,8 @@ impl Node {
                 self.transfer_in(cell, AssembleSoFar { id, leader, turns }, None).await?
             }
         };
-        let (file, result) = (file.ok_or_else(leader::unexpected)?, parent.result.clone());
-        blocking(move || Recorded::check(&file, wanted, result)).await
+        let (file, parent) = (file.ok_or_else(leader::unexpected)?, parent.clone());
+        blocking(move || Recorded::check(file, wanted, Some(&parent))).await
     }
 
     /// Copies the parent's nearest snapshot to the fork's part of the archive, which may be in another cell and
@@ -96,9 +98,9 @@ impl Node {
         fork: &MatchStatus,
         turns: TurnNumber,
     ) -> Result<Option<ArchivedSnapshot>> {
-        let seats = SeatSet::all(fork.spec.seats).iter();
+        let seats = seats_at(parent, turns).zip(seats_at(fork, turns));
         let reseated: SeatSet =
-            seats.filter(|&it| player(parent, it) != player(fork, it)).collect();
+            seats.filter(|(old, new)| old.1.player != new.1.player).map(|(old, _)| old.0).collect();
         for &snapshot in parent.archived_snapshots.iter().rev() {
             let turn = snapshot.claim.turn;
             let get = GetSnapshot(parent.id, turn);
@@ -116,16 +118,8 @@ impl Node {
     }
 }
 
-/// Refuses a new player for a seat that is `gone`. It could only watch, and would be taken for the quitter.
-fn check_newcomers(old: &[Option<String>], new: &[Option<String>], gone: SeatSet) -> Result<()> {
-    let is_replaced = |seat: &Seat| matches!((old.get(seat.index()), new.get(seat.index())), (Some(old), Some(new @ Some(_))) if old != new);
-    gone.iter().find(is_replaced).map_or(Ok(()), |seat| {
-        Err(Error::bad_request(format_args!(
-            "`players` cannot fill seat {seat}, whose player has left: assign that seat in the fork"
-        )))
-    })
-}
-
-fn player(status: &MatchStatus, seat: Seat) -> Option<&str> {
-    status.result.as_ref()?.seats.get(seat.index())?.player.as_deref()
+/// A match's seats, without the assignments that its first `turns` do not hold.
+fn seats_at(status: &MatchStatus, turns: TurnNumber) -> impl Iterator<Item = (Seat, SeatResult)> {
+    let result = status.result.clone().unwrap_or_default();
+    SeatSet::all(status.spec.seats).iter().zip(result.as_of(turns).seats)
 }

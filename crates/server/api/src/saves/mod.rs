@@ -47,6 +47,7 @@ impl Node {
     pub(crate) async fn forks(&self, id: MatchId) -> Result<Forks> {
         let cell = self.cell_to_read(id);
         self.call_cell(cell, &Inspect(id)).await?;
+        self.call_cell(cell, &EnsureUpgraded).await?;
         Ok(Forks { forks: self.call_cell(cell, &ListForks(id)).await? })
     }
 

@@ -1,6 +1,7 @@
 //! The body of `POST /v1/matches/{id}/fork`. Whatever it leaves out is as in the parent.
 
 use crate::{Error, Result};
+use ironfield_core_room::Heritage;
 use ironfield_protocol::api::{CreateMatch, MatchStatus};
 use ironfield_protocol::registration::Policy;
 use ironfield_protocol::{CellId, Digest, MatchId, MatchSpec, TurnNumber};
@@ -36,12 +37,8 @@ impl ForkRequest {
         Ok(ForkRequest { body, ..self })
     }
 
-    /// The settings of the fork of `parent`, whose seats had these `players` at that turn.
-    pub fn settings(
-        &self,
-        parent: &MatchStatus,
-        players: &[Option<String>],
-    ) -> Result<CreateMatch> {
+    /// The settings of the fork of `parent` that has this heritage.
+    pub fn settings(&self, parent: &MatchStatus, heritage: &Heritage) -> Result<CreateMatch> {
         let (old, spec) = (&parent.spec, changed(&parent.spec, self.given("spec", &self.spec)));
         let fixed = [
             ("seats", spec.seats == old.seats),
@@ -54,10 +51,11 @@ impl ForkRequest {
                 "`spec.{field}` must be the parent's, since its turns were played with that"
             )));
         }
+        let players = self.players.clone().map_or_else(|| heritage.players(), Ok);
         Ok(CreateMatch {
             spec,
             label: self.label.as_ref().unwrap_or(&parent.label).clone(),
-            players: self.players.as_deref().unwrap_or(players).to_vec(),
+            players: players.map_err(Error::bad_request)?,
             policy: changed(&parent.policy, self.given("policy", &self.policy)),
             cell: self.cell,
             region: self.region.clone(),

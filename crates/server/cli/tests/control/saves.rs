@@ -9,9 +9,10 @@ use ironfield_client::{Notice, Options};
 use ironfield_demo_game::World;
 use ironfield_loadtest::cluster::{ChildGuard, disk};
 use ironfield_protocol::api::{Created, FeedEvent, Forks, MatchPage, MatchStatus, Phase, Relative};
-use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
-use ironfield_protocol::turn::Event;
-use ironfield_protocol::{Agreement, CellId, MatchId, TurnNumber};
+use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec, Header, Replay};
+use ironfield_protocol::turn::{Event, Input, TurnWriter};
+use ironfield_protocol::{Agreement, CellId, MatchId, Seat, TurnNumber};
+use ironfield_server_net::keys::Scope;
 use serde_json::{Value, json};
 use std::path::PathBuf;
 use std::thread::JoinHandle;
@@ -260,9 +261,12 @@ fn snapshots_and_the_notes_of_forks_expire_with_the_replays() {
     let lab = Lab::new(false).with_cell(&format!("{HASTY} --retention-days=0.00005"));
     let api = lab.api(1);
     let id = Game::begin(&api, None).id;
-    post(&api, id, "fork", Some("brief"), json!({})).bytes();
+    let fork: Created = post(&api, id, "fork", Some("brief"), json!({})).json();
     let files = || disk::files(&lab.path("data-1.archive/replays")).len();
     assert!(files() > 0);
+    for id in [id, fork.status.id] {
+        post(&api, id, "end", None, json!({})).bytes();
+    }
     until("they have expired", || (files() == 0).then_some(()));
 }
 
@@ -316,5 +320,78 @@ fn nothing_is_suspended_or_forked_before_the_upgrade_is_final() {
     for verb in ["suspend", "save", "fork"] {
         assert_refused(post(&api, id, verb, None, json!({})), 409, "format 2");
     }
+    assert_refused(api.call(&format!("GET /v1/matches/{id}/forks")), 409, "format 2");
     assert_eq!(api.status_once(id, |_| true).room.phase, Phase::Playing);
+}
+
+#[test]
+fn a_forks_retry_gets_the_first_answer_whatever_has_become_of_the_parents_seats() {
+    let lab = Lab::new(false).with_cell("");
+    let api = lab.api(1);
+    let spec = json!({ "seats": 3, "turn_hz": 50, "start_timeout_s": 0 });
+    let id = api.create("open", json!({ "spec": spec, "players": ["ann", "bob", null] })).status.id;
+    api.status_once(id, |it| it.room.turns > 0);
+    let fork_twice = || {
+        [("same", json!({})), ("other", json!({ "players": ["ann", "max", null] }))].map(
+            |(key, body)| {
+                let Created { status, passes } = post(&api, id, "fork", Some(key), body).json();
+                (status.id, passes.len())
+            },
+        )
+    };
+    let first = fork_twice();
+    post(&api, id, "seats/2/assign", Some("cat"), json!({ "player": "cat" })).bytes();
+    let removed: MatchStatus = post(&api, id, "seats/1/remove", None, json!({})).json();
+    api.status_once(id, |it| it.room.turns > removed.room.turns);
+    assert_eq!(fork_twice(), first);
+    let body = json!({ "players": ["ann", "max", null] });
+    assert_refused(post(&api, id, "fork", Some("new"), body), 400, "cannot fill seat 1");
+}
+
+#[test]
+fn a_read_only_key_gets_no_replay_that_begins_with_the_turns_of_a_live_match() {
+    let lab = Lab::new(false).with_cell("");
+    let (api, reader) = (lab.api(1), crate::scopes::client(&lab, Scope::ReadOnly));
+    let live = api.create_running("live");
+    api.status_once(live, |it| it.room.turns > 0);
+    let ended_fork = |id, key| {
+        let id = post(&api, id, "fork", Some(key), json!({})).json::<Created>().status.id;
+        post(&api, id, "end", None, json!({})).bytes();
+        id
+    };
+    let child = ended_fork(live, "child");
+    let line = [child, ended_fork(child, "grandchild")];
+    for id in line {
+        replay(&api, id);
+        assert_refused(
+            reader.call(&format!("GET /v1/matches/{id}/replay")),
+            409,
+            &live.to_string(),
+        );
+    }
+    post(&api, live, "end", None, json!({})).bytes();
+    line.into_iter().for_each(|id| assert_eq!(replay(&reader, id), replay(&api, id)));
+}
+
+/// Uploads a replay of one turn, which must be refused before any match is made.
+fn assert_upload_refused(api: &Api, write: fn(&mut TurnWriter), status: u16, words: &str) {
+    let (mut replay, mut turn) = (Replay::new(Header::default()), Vec::new());
+    let mut writer = TurnWriter::new(&mut turn, 0);
+    write(&mut writer);
+    writer.finish(replay.link());
+    replay.push(&turn).unwrap();
+    let answer = api.send("POST /v1/matches/from-replay", None, replay.write(Codec::Plain));
+    assert_refused(answer, status, words);
+    assert_eq!(api.call("GET /v1/matches").json::<MatchPage>().matches.len(), 0);
+}
+
+#[test]
+fn a_replay_whose_turns_are_refused_leaves_no_match() {
+    let lab = Lab::new(false).with_unwell_hosts(["", "", "--format-max=1 --avoid-leading"]);
+    let out_of_order = |turn: &mut TurnWriter| {
+        [2, 1].into_iter().for_each(|seq| turn.input(Input { seat: Seat(0), seq, payload: b"" }));
+    };
+    assert_upload_refused(&lab.api(1), out_of_order, 400, "out of order");
+    let too_new = |turn: &mut TurnWriter| turn.event(Event::BackendInput { payload: vec![] });
+    assert_upload_refused(&lab.api(1), too_new, 409, "format 2");
 }
