@@ -16,7 +16,7 @@ Once one says so, only the archive answers. It is also asked when one host alone
 
 ## Test
 
-`a_follower_that_is_cut_off_does_not_replace_an_archived_timeline`.
+`a_follower_that_is_cut_off_does_not_replace_an_archived_timeline`, of the decision alone. A first test on real hosts passed without the fix, since the fault switch cuts a host's API off too, and was dropped.
 
 ## Cost
 

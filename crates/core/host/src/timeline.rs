@@ -9,5 +9,6 @@ pub mod minutes;
 pub mod note;
 pub mod spans;
 pub(crate) mod store;
+pub mod survey;
 #[cfg(test)]
 mod tests;

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use ironfield_core_host::timeline::data::{SeatTimeline, Timeline};
 use ironfield_core_host::timeline::note::Wait;
-use ironfield_core_host::{Call, Refusal, Reply, TimelineCopy};
+use ironfield_core_host::timeline::survey::{Answer, Survey};
+use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{MatchId, NodeInfo};
 use ironfield_server_archive::{Attachment, Attachments, Lookup};
@@ -35,49 +36,34 @@ impl Rpc for ReadTimeline {
     async fn handle(self, node: &Node) -> Result<Self::Response> {
         let hosts = node.own_hosts();
         let answers = join_all(hosts.iter().map(|host| node.copy_of_timeline(host, self.0))).await;
-        let have_all_answered = answers.iter().all(Result::is_ok);
-        let is_released = answers.iter().any(|it| matches!(it, Ok(Err(Refusal::Archived))));
-        // A copy that is left after that is an old one, on a replica that is cut off.
-        let copies =
-            Vec::from_iter(answers.into_iter().flatten().flatten().filter(|_| !is_released));
-        // So may a lone copy be, once the others have forgotten the whole group.
-        let is_lone = copies.len() == 1 && have_all_answered;
-        // A replica that is only cut off sees no turns either.
-        let is_well = copies.iter().any(|copy| copy.is_well);
-        let standing_since =
-            copies.iter().filter_map(|it| it.standing_since_ms).min().filter(|_| !is_well);
-        let live = copies.into_iter().map(|copy| copy.timeline).reduce(|mut sum, timeline| {
-            sum.merge(timeline);
-            sum
-        });
-        let Some(live) = live else {
-            return Ok((node.timeline_of_no_replica(self.0, is_released).await?, None));
-        };
-        if (is_lone || live.seats.is_empty())
-            && let Lookup::Found(archived) = node.archived_timeline(self.0).await?
-        {
-            return Ok((archived, None));
+        let id = self.0;
+        match Survey::of(answers.into_iter().map(|it| it.unwrap_or(Answer::Silent))) {
+            Survey::Released => Ok((node.timeline_of_no_replica(id, true).await?, None)),
+            Survey::NoCopy => Ok((node.timeline_of_no_replica(id, false).await?, None)),
+            Survey::Live { timeline, standing_since_ms, may_be_outdated } => {
+                if may_be_outdated
+                    && let Lookup::Found(archived) = node.archived_timeline(id).await?
+                {
+                    return Ok((archived, None));
+                }
+                Ok((timeline, standing_since_ms))
+            }
         }
-        Ok((live, standing_since))
     }
 }
 
 impl Node {
-    /// Fails unless the host has a copy, or is sure that it has none.
-    async fn copy_of_timeline(
-        &self,
-        host: &NodeInfo,
-        id: MatchId,
-    ) -> Result<std::result::Result<TimelineCopy, Refusal>> {
+    async fn copy_of_timeline(&self, host: &NodeInfo, id: MatchId) -> Result<Answer> {
         let Some(needs) = Needs::met_by(self.version().format_in_use) else {
-            return Ok(Err(Refusal::NoSuchMatch));
+            return Ok(Answer::NoCopy);
         };
         let call = AtCore(Call::Timeline(needs, id));
         let answer = tokio::time::timeout(COPY_TIMEOUT, self.call_core(host, &call)).await;
         match answer.map_err(Error::unavailable)?? {
-            Ok(Reply::Timeline(_, copy)) => Ok(Ok(*copy)),
+            Ok(Reply::Timeline(_, copy)) => Ok(Answer::Copy(copy)),
             Ok(_) => Err(unexpected()),
-            Err(none @ (Refusal::NoSuchMatch | Refusal::Archived)) => Ok(Err(none)),
+            Err(Refusal::NoSuchMatch) => Ok(Answer::NoCopy),
+            Err(Refusal::Archived) => Ok(Answer::Released),
             Err(other) => Err(other.into()),
         }
     }
@@ -116,7 +102,9 @@ impl Node {
 
     /// Archives this host's copy of an ended match's timeline, or returns it to be enclosed in the status.
     pub(crate) async fn attach_timeline(&self, id: MatchId) -> Result<Attachments> {
-        let Ok(copy) = self.copy_of_timeline(&self.info, id).await? else { return Ok([].into()) };
+        let Answer::Copy(copy) = self.copy_of_timeline(&self.info, id).await? else {
+            return Ok([].into());
+        };
         let bytes = Bytes::from(self.version().format_in_use.tagged(&copy.timeline));
         if bytes.len() <= ENCLOSED_BYTES_MAX {
             return Ok([(Attachment::Network, bytes)].into());
