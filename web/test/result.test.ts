@@ -2,10 +2,11 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { blake3 } from "@noble/hashes/blake3.js";
 import { adjudicate } from "../sdk/src/index.js";
 import { Reader } from "../sdk/src/postcard.js";
 import type { Replay } from "../sdk/src/replay.js";
-import { readRemarks, type Remarks } from "../sdk/src/result.js";
+import { readRemarks, readWonSnapshots, type Remarks } from "../sdk/src/result.js";
 
 /** The forfeits of an undecided duel that has these items, one to a turn. Only seat 1 is named. */
 function forfeits(...items: { kind: string; seat: number }[]): number[] {
@@ -211,4 +212,78 @@ test("seats that change hands and suspensions give no cheat a better ruling", ()
       suspended: null,
     },
   );
+});
+
+/** The ruling on an undecided duel with one entry for each turn. Every hash is 0, and every state is a 7. */
+function ruleOn(items: object[], second: object, snapshots: object[] = [], startTimeoutS = 60) {
+  const all = [...items, { kind: "ending", reason: "finished" }, { kind: "ended", hashes: [] }];
+  const turns = all.map((it, number) => ({ number, items: [it].flat() }));
+  const seat = { player: "ann", outcome: null, occupants: [] };
+  const [spec, result] = [{ startTimeoutS, turnHz: 1 }, { seats: [seat, { ...seat, ...second }] }];
+  const replay = { spec, turns, result, remarks: { reissuedAt: [], snapshots } };
+  const game = { begin: () => null, step: () => {}, hash: () => 0n, save: () => Uint8Array.of(7) };
+  const ruling = adjudicate(game, replay as unknown as Replay, () => null);
+  return { ...ruling, both: [ruling.formerOccupants.map((it) => it.forfeits), ruling.forfeits] };
+}
+
+const startedWith = (...present: number[]) => ({ kind: "started", present });
+const second = (kind: string) => ({ kind, seat: 1 });
+const occupant = (fromTurn: number | null, exit: string | null, noShow = false) => {
+  return { fromTurn, exit, noShow };
+};
+
+test("false bytes under a true hash are blamed on those who vouched for them", () => {
+  const forfeits = (state: number) => {
+    const [listed, digest] = [[1, 0, ...new Uint8Array(8), 1, 1], blake3(Uint8Array.of(state))];
+    const snapshots = readWonSnapshots(new Reader(Uint8Array.of(...listed, 1, 1, ...digest)));
+    const flag = { kind: "diverged", turn: 1, hashes: [{ seat: 1, hash: 9n }] };
+    return ruleOn([startedWith(0, 1), flag], {}, snapshots).forfeits;
+  };
+  assert.deepEqual([forfeits(7), forfeits(8)], [[1], [0]]);
+});
+
+test("a substitute answers neither for its forerunner's drop nor for its no-show", () => {
+  const dropped = [startedWith(0, 1), second("dropped")];
+  const two = { occupants: [occupant(null, "substituted"), occupant(2, null)] };
+  assert.deepEqual(ruleOn(dropped, two).both, [[true], []]);
+  assert.deepEqual(ruleOn([...dropped, second("joined")], two).both, [[], []]);
+  assert.deepEqual(ruleOn([...dropped, []], two, [], 1).both, [[true], [1]]);
+  const occupants = [occupant(null, "substituted"), occupant(2, "dropped"), occupant(3, null)];
+  const backfill = [...dropped, second("left"), second("assigned")];
+  assert.deepEqual(ruleOn(backfill, { occupants }).both, [[true, false], []]);
+  const noShow = { occupants: [occupant(null, "substituted", true), occupant(1, null)] };
+  assert.deepEqual(ruleOn([startedWith(0)], noShow).both, [[true], []]);
+  assert.deepEqual(ruleOn([startedWith(0), second("joined")], noShow).both, [[], []]);
+});
+
+test("a removal does not excuse a player whose exit was settled", () => {
+  const rule = (exit: string | null) =>
+    ruleOn([startedWith(0, 1), second("left")], {
+      removed: true,
+      occupants: [occupant(null, exit)],
+    });
+  assert.deepEqual(rule(null).both, [[], []]);
+  assert.deepEqual(rule("left").both, [[], [1]]);
+});
+
+test("a suspension makes no quitter of a player who was replaced", () => {
+  const suspension = [
+    { kind: "ending", reason: "requested" },
+    { kind: "pause_asked", seats: [] },
+  ];
+  const items = [startedWith(0, 1), second("left"), second("assigned"), suspension];
+  const occupants = [occupant(null, "left"), occupant(2, null)];
+  assert.deepEqual(ruleOn(items, { occupants }).both, [[false], []]);
+});
+
+test("no match is resumed for a newcomer who left while loading", () => {
+  const items = [startedWith(0), second("assigned")];
+  assert.equal(ruleOn(items, {}).resumeFrom, 2);
+  assert.equal(ruleOn([...items, second("left")], {}).resumeFrom, null);
+});
+
+test("a fork makes no quitter of a seat that left after a forgery", () => {
+  const items = [startedWith(0, 1), second("left"), startedWith(0)];
+  const forfeits = (turn: number) => ruleOn(items, {}, [{ turn, hash: 9n, seats: [0] }]).forfeits;
+  assert.deepEqual([forfeits(0), forfeits(2)], [[0], [0, 1]]);
 });

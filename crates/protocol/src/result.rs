@@ -74,15 +74,19 @@ pub struct WonSnapshot {
     pub turn: TurnNumber,
     /// That state's hash.
     pub hash: crate::StateHash,
-    /// The seats that gave that hash.
+    /// The seats that vouched for it, or that gave its hash if there is no `digest`.
     pub seats: crate::SeatSet,
+    /// The digest of its bytes, which may be false though its hash is true. Older servers kept none.
+    #[serde(skip)]
+    pub digest: Option<crate::Digest>,
 }
 
 /// Whether the seats of an ended match say the same. If several apply, the first one counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Agreement {
-    /// Two seats that played gave different outcomes, or different final hashes.
+    /// Two seats that played gave different outcomes or final hashes. Or, with no no-show, a seat was outvoted or
+    /// any two outcomes differ.
     Disagreed,
     /// Some seat was never in play, and no official had removed it.
     NoShow,

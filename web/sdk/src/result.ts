@@ -1,5 +1,7 @@
 // A match's result, as a replay of version 2 holds it, and the function that settles a dispute.
 
+import { blake3 } from "@noble/hashes/blake3.js";
+import { findAbsences, formerOccupant } from "./absences.js";
 import { equalBytes, Malformed, type Reader } from "./postcard.js";
 import type { Replay } from "./replay.js";
 import type { Game } from "./runner.js";
@@ -61,7 +63,7 @@ export interface Occupant {
   player: string | null;
   /** The first turn in which the seat was this player's, or `null` if the match was created so. */
   fromTurn: number | null;
-  /** How the player came to lose the seat, or `null` for the last occupant. */
+  /** How the player came to lose the seat, or `null` for the last occupant, unless it had gone before a removal dropped its outcome. */
   exit: (typeof EXITS)[number] | null;
   /** Whether the player was a no-show. */
   noShow: boolean;
@@ -74,8 +76,11 @@ export interface Remarks {
    * was. Its hashes of those turns, since the seat was assigned, may be another player's.
    */
   reissuedAt: { seat: number; turns: number }[];
-  /** The snapshots that a player may have loaded on others' word alone, and the seats that gave their hash. */
-  snapshots?: { turn: number; hash: bigint; seats: number[] }[];
+  /**
+   * The snapshots that a player may have loaded on others' word alone, and the seats that vouched for them.
+   * Older servers kept no `digest` of the bytes.
+   */
+  snapshots?: { turn: number; hash: bigint; seats: number[]; digest?: Uint8Array }[];
 }
 
 /**
@@ -97,7 +102,7 @@ export interface Ruling {
   /**
    * The seats that lose whatever `outcome` says: the dishonest ones, the no-shows and, if the game
    * was never decided, those that quit it. A seat that an official removed is neither a no-show nor
-   * a quitter.
+   * a quitter, unless its player had given an outcome and gone by then.
    */
   forfeits: number[];
   /**
@@ -106,7 +111,10 @@ export interface Ruling {
    * can bring that about.
    */
   resumeFrom: number | null;
-  /** The players whose seat was assigned to another, in the order of seats and then of time. */
+  /**
+   * The players whose seat was assigned to another, in the order of seats and then of time. One that had a
+   * substitute is listed only if it forfeits, because it was absent and the substitute never came.
+   */
   formerOccupants: FormerOccupant[];
 }
 
@@ -167,11 +175,13 @@ export function readOccupancies(from: Reader, result: MatchResult): void {
 
 /** Reads what follows the occupancies. */
 export function readWonSnapshots(from: Reader): NonNullable<Remarks["snapshots"]> {
-  return from.list(() => ({
+  const snapshots = from.list(() => ({
     turn: from.u32(),
     hash: from.hash(),
     seats: seatsOf([...from.bytes()]),
   }));
+  const digests = from.remaining > 0 ? from.list(() => from.option(() => from.fixed(32))) : [];
+  return snapshots.map((it, at) => (digests[at] ? { ...it, digest: digests[at] } : it));
 }
 
 /**
@@ -182,12 +192,13 @@ export function readWonSnapshots(from: Reader): NonNullable<Remarks["snapshots"]
  * judged at the turn at which it was given, so one that came true only later is false. The turns
  * after `ending` decide nothing, since nobody could play in them, but a seat that says what they led
  * to is no liar. Seats that have passed off a false snapshot are dishonest. Any other may have loaded
- * it, so what it says of later turns is no lie, and it is no quitter if it then goes.
+ * it, so what it says of later turns is no lie, and it is no quitter if it then goes. Give the game's
+ * `save`, or a snapshot whose bytes are false passes if its hash is true.
  *
  * Take the replay from your own cluster, never from a player: anyone can write a valid replay.
  */
 export function adjudicate<World>(
-  game: Pick<Game<World>, "begin" | "step" | "hash">,
+  game: Pick<Game<World>, "begin" | "step" | "hash"> & Partial<Pick<Game<World>, "save">>,
   { spec, turns, result, remarks }: Replay,
   outcomeOf: (world: World) => Uint8Array | null,
 ): Ruling {
@@ -210,19 +221,21 @@ export function adjudicate<World>(
     const hashes = reported.get(turn.number);
     if (!hashes) continue;
     const truth = game.hash(world);
+    const won = remarks?.snapshots?.find((it) => it.turn === turn.number);
+    const saved = won?.digest && game.save && blake3(game.save(world));
+    const isFalse = ({ hash, digest }: Omit<Word, "seat">): boolean =>
+      hash !== truth || (!!digest && !!saved && !equalBytes(digest, saved));
     if (hasEvent(turn, "ending")) {
       for (const { seat } of hashes) rightAtTheEnd.add(seat);
-      for (const { seat, hash } of hashes) if (hash !== truth) rightAtTheEnd.delete(seat);
+      for (const { seat } of hashes.filter(isFalse)) rightAtTheEnd.delete(seat);
     }
-    for (const { seat, hash } of hashes) {
-      const former = formerOccupant(result, seat, turn.number);
-      const isLie = hash !== truth && turn.number < forgedAt;
-      if (!former) (isLie ? lied : hash !== truth ? mistaken : spoke).add(seat);
+    for (const word of hashes) {
+      const former = formerOccupant(result, word.seat, turn.number);
+      const isLie = isFalse(word) && turn.number < forgedAt;
+      if (!former) (isLie ? lied : isFalse(word) ? mistaken : spoke).add(word.seat);
       else if (isLie) formerLiars.add(former);
     }
-    if (remarks?.snapshots?.some((it) => it.turn === turn.number && it.hash !== truth)) {
-      forgedAt = Math.min(forgedAt, turn.number);
-    }
+    if (won && isFalse(won)) forgedAt = Math.min(forgedAt, turn.number);
   }
   for (const [seat, { outcome: said, turnsAtOutcome }] of result.seats.entries()) {
     if (said === null) continue;
@@ -242,86 +255,39 @@ export function adjudicate<World>(
     .sort((a, b) => a - b);
   const dishonest = [...lied].sort((a, b) => a - b);
   const recovered = dishonest.filter((seat) => rightAtTheEnd.has(seat));
-  const [gone, excused] = quitters(turns, result, forgedAt);
-  // Whoever is away from a suspended match may return to its fork.
-  const quit = outcome === null && !isSuspended ? gone : [];
-  const forfeits = result.seats.flatMap(({ noShow, removed }, seat) =>
-    lied.has(seat) || (!removed && (noShow || quit.includes(seat))) ? [seat] : [],
+  const { quitters, excused, unrelieved, leftUnplayed } = findAbsences(
+    spec,
+    turns,
+    result,
+    forgedAt,
   );
+  // Whoever is away from a suspended match may return to its fork, and that may decide the game.
+  const canBeQuit = outcome === null && !isSuspended;
+  const forfeits = result.seats.flatMap(({ noShow, removed, occupants = [] }, seat) => {
+    const isExcused = removed && !occupants.at(-1)?.exit;
+    const isAbsent = !isExcused && (noShow || (canBeQuit && quitters.has(seat)));
+    return lied.has(seat) || isAbsent ? [seat] : [];
+  });
   const contenders = result.seats.filter(
-    (it, seat) => !it.removed && !it.open && !forfeits.includes(seat),
+    (it, seat) => !it.removed && !it.open && !forfeits.includes(seat) && !leftUnplayed.has(seat),
   );
   const isOpen = outcome === null && contenders.length >= 2;
   const resumeFrom =
     ending && isOpen && (isSuspended || !isRequestedEnding(ending)) ? ending.number : null;
   const formerOccupants = result.seats.flatMap(({ occupants = [] }, seat) =>
-    occupants
-      .filter(({ exit }) => exit !== null && exit !== "substituted")
-      .map((it) => {
-        const hasQuit = outcome === null && !excused.includes(it);
-        const isAbsent = it.exit !== "removed" && (it.noShow || hasQuit);
-        const dishonest = formerLiars.has(it);
-        return { seat, player: it.player, dishonest, forfeits: dishonest || isAbsent };
-      }),
+    occupants.slice(0, -1).flatMap((it) => {
+      const hasQuit = canBeQuit && !excused.has(it);
+      const isAbsent = it.exit !== "removed" && (it.noShow || hasQuit);
+      if (it.exit === "substituted" && !(isAbsent && unrelieved.has(it))) return [];
+      const dishonest = formerLiars.has(it);
+      return [{ seat, player: it.player, dishonest, forfeits: dishonest || isAbsent }];
+    }),
   );
   return { outcome, honest, dishonest, recovered, forfeits, resumeFrom, formerOccupants };
 }
 
-/** The occupant who had the seat at `turn`, unless that is the last. */
-function formerOccupant(result: MatchResult, seat: number, turn: number): Occupant | undefined {
-  const occupants = result.seats[seat]?.occupants ?? [];
-  return occupants.find((_, at) => turn < (occupants[at + 1]?.fromTurn ?? 0));
-}
-
-/**
- * The seats that left, or were dropped and did not come back, while the match went on without them.
- * The last to go had nobody left to play, and so is no quitter. A seat that left a recorded log cannot
- * come back, so the match that goes on from that log always goes on without it.
- *
- * One that went after a forgery is no quitter either, since its game may have shown the match to be over.
- *
- * The second list has the former occupants who are excused in these ways.
- */
-function quitters(turns: Turn[], result: MatchResult, forgedAt: number): [number[], Occupant[]] {
-  const replaced = new Map<Occupant, number>();
-  let [playing, goneAt, ending] = [new Set<number>(), new Map<number, number>(), 0];
-  const droppedAt = new Map<number, number>();
-  const [left, leftBeforeStart] = [new Set<number>(), new Set<number>()];
-  for (const { number, items } of turns) {
-    for (const item of items) {
-      if (item.kind === "started") {
-        for (const seat of goneAt.keys()) if (left.has(seat)) leftBeforeStart.add(seat);
-        [playing, goneAt] = [new Set(item.present), new Map()];
-        replaced.clear();
-      } else if (item.kind === "ending") ending = number;
-      else if (item.kind === "joined") {
-        playing.add(item.seat);
-        goneAt.delete(item.seat);
-      } else if (item.kind === "assigned") {
-        const [former, gone] = [
-          formerOccupant(result, item.seat, number - 1),
-          goneAt.get(item.seat),
-        ];
-        if (former && gone !== undefined) replaced.set(former, gone);
-        for (const seats of [goneAt, left, leftBeforeStart]) seats.delete(item.seat);
-      } else if (item.kind === "left" || item.kind === "dropped") {
-        if (playing.delete(item.seat)) goneAt.set(item.seat, number);
-        if (item.kind === "dropped") droppedAt.set(item.seat, number);
-        else left.add(item.seat);
-      }
-    }
-  }
-  const last = playing.size === 0 ? Math.max(...goneAt.values(), ...replaced.values()) : ending;
-  const excused = [...replaced.keys()].filter(
-    (it) => (playing.size === 0 && replaced.get(it) === last) || replaced.get(it)! > forgedAt,
-  );
-  // A drop may itself end the match, if the seats that stay have finished.
-  const hasQuit = ([seat, turn]: [number, number]) =>
-    turn <= forgedAt && (turn < last || (playing.size > 0 && droppedAt.get(seat) === turn));
-  // Only a log that named its players has said whom an official removed.
-  const named = [...leftBeforeStart].filter((seat) => result.seats[seat]?.player != null);
-  return [[...named, ...[...goneAt].filter(hasQuit).map(([seat]) => seat)], excused];
-}
+/** What a seat has said of the state after a turn. */
+type Word = SeatHash & { digest?: Uint8Array };
 
 /**
  * The hashes that a replay shows for each turn: those of divergences and snapshots, and the final ones.
@@ -331,10 +297,10 @@ function reportedHashes(
   turns: Turn[],
   result: MatchResult,
   remarks?: Remarks,
-): Map<number, SeatHash[]> {
+): Map<number, Word[]> {
   const assignments: { seat: number; turn: number }[] = [];
-  const reported = new Map<number, SeatHash[]>();
-  const add = (turn: number, hashes: SeatHash[]) =>
+  const reported = new Map<number, Word[]>();
+  const add = (turn: number, hashes: Word[]) =>
     reported.set(turn, [...(reported.get(turn) ?? []), ...hashes]);
   let ending = 0;
   for (const { number, items } of turns) {
@@ -347,8 +313,8 @@ function reportedHashes(
       else if (item.kind === "ended") add(ending, item.hashes);
     }
   }
-  for (const { turn, hash, seats } of remarks?.snapshots ?? []) {
-    const hashes = seats.map((seat) => ({ seat, hash }));
+  for (const { turn, seats, ...said } of remarks?.snapshots ?? []) {
+    const hashes = seats.map((seat) => ({ seat, ...said }));
     add(turn, hashes);
   }
   const omit = (seat: number, from: number, to: number) => {

@@ -67,6 +67,8 @@ pub(crate) enum Note {
     Outvoted(Needs<2>, SeatSet),
     /// The seat's reports of this turn and later ones are those of a new game.
     NewGame(Needs<3>, Seat, TurnNumber),
+    /// The seat's player is no no-show before this turn.
+    Due(Needs<3>, Seat, TurnNumber),
 }
 
 /// A fact about a match's result, or about what its officials have done.

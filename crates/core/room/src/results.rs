@@ -97,15 +97,18 @@ impl MatchState {
     pub fn remarks(&self, seats: u8) -> Remarks {
         let mut reissued_at = self.seating.former_reissues.clone();
         reissued_at.extend(self.results.reissued_at.clone());
-        let has_vouched = |seat, won: &WonSnapshot| {
-            won.seats.contains(seat)
-                && !self.came_after(seat, won.turn)
-                && self.results.reissued_at.get(&seat) <= Some(&won.turn)
-        };
-        let occupied = SeatSet::all(seats) - self.seating.open;
-        let may_mislead = |won: &WonSnapshot| !occupied.iter().all(|seat| has_vouched(seat, won));
+        let may_mislead = |won: &WonSnapshot| !self.possible_loaders(won, seats).is_empty();
         let wins = (self.phase == Phase::Ended).then(|| self.snapshot_votes.wins());
         Remarks { reissued_at, snapshots: wins.into_iter().flatten().filter(may_mislead).collect() }
+    }
+
+    /// The seats whose present player has not vouched for a snapshot, and may have loaded it on others' word.
+    pub fn possible_loaders(&self, won: &WonSnapshot, seats: u8) -> SeatSet {
+        let is_same_player = |seat: &Seat| {
+            !self.came_after(*seat, won.turn)
+                && self.results.reissued_at.get(seat) <= Some(&won.turn)
+        };
+        SeatSet::all(seats) - self.seating.open - won.seats.iter().filter(is_same_player).collect()
     }
 
     /// The seats whose player has had time to come and has never been in play, in a match that has started.
@@ -115,10 +118,11 @@ impl MatchState {
         }
         let turns = self.ending.map_or(self.turns, |(last, _)| last);
         // Whoever is ready first when the backend starts a match must not win it by ending it.
-        let is_cut_short = turns < self.seating.start_due
-            && matches!(self.ending, Some((_, EndReason::Finished)))
+        let was_given_up = matches!(self.ending, Some((_, EndReason::Finished)))
             && self.seats_with_outcomes().is_empty();
-        let due = if is_cut_short { self.left } else { SeatSet::all(seats) };
+        let is_early =
+            turns < self.seating.start_due && (self.seating.is_start_due_firm || was_given_up);
+        let due = if is_early { self.left } else { SeatSet::all(seats) };
         due - self.played - self.seating.open - self.seating.due_after(turns)
     }
 

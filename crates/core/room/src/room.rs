@@ -120,8 +120,10 @@ impl Room {
     /// The turn of the saved announcement with this key. If it has assigned a `seat`, that must still be so.
     pub fn announced_turn(&self, key: u64, seat: Option<Seat>) -> Result<TurnNumber, OrderError> {
         let officials = &self.state.officials;
-        let stands =
-            |seat| officials.reissue_tokens[seat] == key && !officials.removed.contains(seat);
+        let last_key = |seat| {
+            self.state.seating.assignment_key(seat).unwrap_or(officials.reissue_tokens[seat])
+        };
+        let stands = |seat| last_key(seat) == key && !officials.removed.contains(seat);
         self.state
             .announcements
             .turn_of(key)

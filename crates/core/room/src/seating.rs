@@ -4,11 +4,16 @@
 //! occupant's, and stands: its hashes, its flags and its backing of snapshots. The new occupant has no
 //! say about those turns, and inherits nothing but the seat's input numbers.
 
+mod handover;
+
+pub(crate) use handover::Handover;
+
 use crate::announcements::{Announcement, Waiting};
 use crate::state::MatchState;
 use ironfield_protocol::api::Phase;
-use ironfield_protocol::format::Since;
+use ironfield_protocol::format::{Needs, Since};
 use ironfield_protocol::limits::WINDOW_INPUTS;
+use ironfield_protocol::turn::Divergence;
 use ironfield_protocol::upstream::Withdrawal;
 use ironfield_protocol::{Exit, InputSeq, Occupant, PassGeneration, Seat, SeatSet, TurnNumber};
 use serde::{Deserialize, Serialize};
@@ -43,18 +48,27 @@ pub(crate) struct Seating {
     pub former_reissues: Vec<(Seat, TurnNumber)>,
     #[serde(default, with = "Since::<3>")]
     pub new_games: NewGames,
+    /// Whether `start_due` holds however the match ends. An order of an earlier format did not say so.
+    #[serde(default, with = "Since::<3>")]
+    pub is_start_due_firm: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Tenure {
     /// The turn that holds `Assigned`.
     from: TurnNumber,
-    /// If that was after the start, the turn by which the player must have come.
+    /// The turn by which the player must have come, if that is after the start.
     due: Option<TurnNumber>,
     /// How many bytes of inputs the seat's earlier occupants have sent.
     earlier_input_bytes: u32,
     /// The highest input number that they had or were given, and the generation of their last pass.
     earlier_numbers: Option<(InputSeq, PassGeneration)>,
+    /// The assignment's key, until its player has a substitute.
+    #[serde(default, with = "Since::<3>")]
+    key: Option<u64>,
+    /// Whether it is known that no flag has outvoted the seat in a turn since `from`.
+    #[serde(default, with = "Since::<3>")]
+    is_unflagged: bool,
 }
 
 impl Seating {
@@ -66,7 +80,21 @@ impl Seating {
         self.occupants.iter().filter(|(_, all)| all.len() > 1).map(|(&seat, _)| seat).collect()
     }
 
-    /// The seats that were assigned after the start, and whose players are due after `turn`.
+    pub fn assignment_key(&self, seat: Seat) -> Option<u64> {
+        self.tenures.get(&seat)?.key
+    }
+
+    pub fn note_flag(&mut self, flag: &Divergence) {
+        for (&seat, tenure) in &mut self.tenures {
+            tenure.is_unflagged &= flag.turn < tenure.from || !flag.minority.contains(seat);
+        }
+    }
+
+    pub fn set_due(&mut self, seat: Seat, turn: TurnNumber) {
+        self.tenures.entry(seat).or_default().due = Some(turn);
+    }
+
+    /// The seats whose players were not expected at the start, and are due after `turn`.
     pub fn due_after(&self, turn: TurnNumber) -> SeatSet {
         self.tenures.iter().filter(|(_, it)| it.due > Some(turn)).map(|(&seat, _)| seat).collect()
     }
@@ -158,12 +186,14 @@ impl MatchState {
     fn assign(&mut self, seat: Seat, player: Option<String>, key: u64, grace: TurnNumber) {
         let exit = self.seating.exits.remove(&seat).unwrap_or(self.exit(seat));
         self.list_next_occupant(seat, exit);
-        self.seating.former_reissues.extend(self.results.reissued_at.remove_entry(&seat));
         let has_started = self.phase != Phase::Waiting;
         if !has_started {
             self.waited_ms = 0;
         }
+        let is_format_3 = Needs::<3>::met_by_scope().is_some();
         let tenure = Tenure {
+            key: is_format_3.then_some(key),
+            is_unflagged: is_format_3,
             from: self.turns,
             due: has_started.then_some(self.turns.saturating_add(grace)),
             earlier_input_bytes: if has_started { self.input_bytes[seat] } else { 0 },
@@ -173,13 +203,8 @@ impl MatchState {
             )),
         };
         self.seating.tenures.insert(seat, tenure);
-        self.results.outcomes.remove(&seat);
-        self.results.players.remove(&seat);
+        self.hand_over(seat, Handover::Assignment { key });
         self.results.players.extend(player.map(|newcomer| (seat, newcomer)));
-        self.officials.hand_over(seat, key);
-        self.logins.remove(&seat);
-        self.absent_at[seat] = None;
-        self.clear_seat(seat);
     }
 
     /// Forgets what the turns have said of the seat's former occupant.
@@ -194,6 +219,7 @@ impl MatchState {
 
     /// Notes that the seat is about to be reissued to another player.
     pub fn substitute(&mut self, seat: Seat) {
+        self.seating.tenures.entry(seat).and_modify(|it| it.key = None);
         if self.seating.substitutes < SUBSTITUTES_LISTED {
             self.seating.substitutes += 1;
             self.list_next_occupant(seat, Exit::Substituted);
@@ -218,11 +244,12 @@ impl MatchState {
         }
     }
 
-    /// Everybody who has had the seat, or nobody if it has never changed hands.
+    /// Everybody who has had the seat, or nobody if it has never changed hands and its player's exit is not settled.
     pub fn occupants(&self, seat: Seat) -> Vec<Occupant> {
         let mut occupants = self.seating.occupants.get(&seat).cloned().unwrap_or_default();
-        if let Some(last) = occupants.last_mut() {
-            *last = self.present_occupant(seat);
+        let exit = self.seating.exits.get(&seat).copied();
+        if occupants.pop().is_some() || exit.is_some() {
+            occupants.push(Occupant { exit, ..self.present_occupant(seat) });
         }
         occupants
     }

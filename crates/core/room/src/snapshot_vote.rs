@@ -11,7 +11,7 @@
 
 use crate::saves::Winner;
 use crate::vote_hashes::{VoteHashes, count, everyone, holders};
-use crate::withdrawals::{Backing, Standing, Win, Withdrawals};
+use crate::withdrawals::{Backing, Standing, Win, Withdrawals, WonBytes};
 use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::format::Since;
 use ironfield_protocol::limits::voting_turns;
@@ -160,9 +160,15 @@ impl SnapshotVote {
         }
     }
 
-    /// What must be kept of this vote, once the claim with `hash` has won it.
-    fn as_win(&self, hash: StateHash, standing: Standing) -> Win {
-        Win { turn: self.turn, hash, standing, hashes: self.hashes.clone(), barred: self.barred }
+    /// What must be kept of this vote, once `claim` has won it.
+    fn as_win(&self, claim: SnapshotClaim, standing: Standing) -> Win {
+        let (hashes, bytes) = (self.hashes.clone(), self.bytes_of(claim).if_format_allows());
+        Win { turn: self.turn, hash: claim.hash, standing, hashes, barred: self.barred, bytes }
+    }
+
+    fn bytes_of(&self, claim: SnapshotClaim) -> WonBytes {
+        let vouchers = holders(&self.claims, claim);
+        WonBytes { digest: claim.digest, vouchers, disputers: self.voters() - vouchers }
     }
 }
 
@@ -198,32 +204,40 @@ impl SnapshotVotes {
         (won == claim).then_some(backing)
     }
 
-    /// The seats whose first hash for a claim's turn is not the claim's.
+    /// The seats whose first hash or claim for a claim's turn is another.
     pub fn dissenters(&self, claim: SnapshotClaim) -> SeatSet {
-        let recent = self.get(claim.turn).map(|vote| &vote.hashes);
-        let hashes = recent.or(self.withdrawals.win_of(claim).map(|win| &win.hashes));
-        hashes.map_or(SeatSet::EMPTY, |it| it.reporters() - it.holders(claim.hash))
+        let recent = self.get(claim.turn).map(|vote| (&vote.hashes, Some(vote.bytes_of(claim))));
+        let old = self.withdrawals.win_of(claim).map(|win| (&win.hashes, win.bytes));
+        let Some((hashes, bytes)) = recent.or(old) else { return SeatSet::EMPTY };
+        let disputers = bytes.map_or(SeatSet::EMPTY, |it| it.disputers);
+        (hashes.reporters() - hashes.holders(claim.hash)) | disputers
     }
 
     /// The snapshots that have won, as far as they are remembered, even if they were withdrawn since.
     pub fn wins(&self) -> impl Iterator<Item = WonSnapshot> {
-        let old = self.withdrawals.old_wins().map(|it| (it.turn, it.hash, &it.hashes));
-        let recent = self.iter().filter_map(|it| Some((it.turn, it.winner()?.0.hash, &it.hashes)));
-        old.chain(recent).map(|(turn, hash, all)| WonSnapshot {
-            turn,
-            hash,
-            seats: all.holders(hash),
-        })
+        let old = self.withdrawals.old_wins().map(Win::for_a_referee);
+        let recent = self.iter().filter_map(|vote| {
+            let (claim, _) = vote.winner()?;
+            let (seats, digest) = (holders(&vote.claims, claim), Some(claim.digest));
+            Some(WonSnapshot { turn: vote.turn, hash: claim.hash, seats, digest })
+        });
+        self.withdrawals.retired.iter().copied().chain(old).chain(recent)
     }
 
     /// Takes over a win of the match that this one was forked from. It supersedes the recorded log's votes so far.
-    pub fn inherit(&mut self, SnapshotClaim { turn, hash, .. }: SnapshotClaim, backing: Backing) {
+    pub fn inherit(
+        &mut self,
+        SnapshotClaim { turn, hash, digest, .. }: SnapshotClaim,
+        backing: Backing,
+    ) {
         self.all.retain(|vote| vote.turn > turn);
         self.newest = self.newest.max(turn);
         let mut hashes = VoteHashes::default();
         backing.backers.iter().for_each(|seat| _ = hashes.count(seat, hash));
         let (standing, barred) = (Standing::Backed(backing), SeatSet::EMPTY);
-        self.withdrawals.watch(Win { turn, hash, standing, hashes, barred });
+        let bytes = WonBytes { digest, vouchers: backing.backers, disputers: SeatSet::EMPTY };
+        let bytes = bytes.if_format_allows();
+        self.withdrawals.watch(Win { turn, hash, standing, hashes, barred, bytes });
     }
 
     /// Changes the vote on `turn`, if it is still kept, and counts it again.
@@ -235,7 +249,7 @@ impl SnapshotVotes {
             (None, Some(_)) if vote.stage == Stage::Closed => vote.stage = Stage::Won,
             (Some((claim, seats)), None) => {
                 vote.stage = Stage::Withdrawn;
-                self.withdrawals.watch(vote.as_win(claim.hash, Standing::UNFLAGGED));
+                self.withdrawals.watch(vote.as_win(claim, Standing::UNFLAGGED));
                 self.withdrawals.add(Withdrawal {
                     turn,
                     backers: vote.backing(seats, vote.electorate()).backers,
@@ -280,7 +294,7 @@ impl SnapshotVotes {
             let last_win = self.all[..old].iter().rposition(|vote| vote.winner().is_some());
             let vote = self.all.remove(usize::from(last_win == Some(0)));
             if let (Stage::Won, Some((claim, backing))) = (vote.stage, vote.leading_claim()) {
-                self.withdrawals.watch(vote.as_win(claim.hash, Standing::Backed(backing)));
+                self.withdrawals.watch(vote.as_win(claim, Standing::Backed(backing)));
             }
             old = old.saturating_sub(1);
         }

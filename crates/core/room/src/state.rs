@@ -8,12 +8,12 @@ use crate::postmortems::Postmortems;
 use crate::record::{LeagueNote, Note, ReportEntry};
 use crate::results::{GivenOutcome, Results};
 use crate::saves::Saves;
-use crate::seating::Seating;
+use crate::seating::{Handover, Seating};
 use crate::size;
 use crate::snapshot_vote::SnapshotVotes;
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::api::{Phase, Presence};
-use ironfield_protocol::format::Since;
+use ironfield_protocol::format::{Needs, Since};
 use ironfield_protocol::registration::Policy;
 use ironfield_protocol::turn::{EndReason, Event, Input};
 use ironfield_protocol::upstream::Epoch;
@@ -53,7 +53,7 @@ pub(crate) struct MatchState {
     pub phase: Phase,
     /// Whether the turn being added holds `SnapshotDue`. The vote opens once the turn's link is
     /// known.
-    snapshot_due: bool,
+    pub snapshot_due: bool,
     /// How many turns the match has, which is also the number of the next one.
     pub turns: TurnNumber,
     /// The link of the newest turn.
@@ -189,6 +189,7 @@ impl MatchState {
             Note::StartOrdered(_, time_left) => {
                 self.seating.is_start_ordered = true;
                 self.seating.start_due = self.turns.saturating_add(time_left);
+                self.seating.is_start_due_firm = Needs::<3>::met_by_scope().is_some();
             }
             Note::Vacated(_, seat) => self.settle_exit(seat),
             Note::Announced { key, announcement, grace, .. } => {
@@ -208,12 +209,13 @@ impl MatchState {
                 *outvoted = *outvoted | seats;
             }
             Note::NewGame(_, seat, from) => _ = self.seating.new_games.insert(seat, from),
+            Note::Due(_, seat, turn) => self.seating.set_due(seat, turn),
             Note::FirstSeq(seat, seq) => self.first_seq[seat] = Some(seq),
         }
     }
 
     fn league_note(&mut self, note: LeagueNote) {
-        let MatchState { officials, results, snapshot_votes, .. } = self;
+        let MatchState { officials, results, .. } = self;
         match note {
             LeagueNote::Started { unix_s } => results.started_unix_s = Some(unix_s),
             LeagueNote::Ended { unix_s } => results.ended_unix_s = Some(unix_s),
@@ -233,20 +235,17 @@ impl MatchState {
                 let next = PassGeneration(officials.pass_generation(seat).0.saturating_add(1));
                 officials.revoke_passes_below(seat, next);
                 officials.removed.insert(seat);
-                snapshot_votes.bar(seat);
-                results.outcomes.remove(&seat);
+                self.hand_over(seat, Handover::Removal);
             }
             LeagueNote::Reissued { seat, generation, player, token } => {
                 officials.revoke_passes_below(seat, generation);
                 officials.reissue_tokens[seat] = token;
-                snapshot_votes.bar(seat);
                 results.players.extend(player.map(|id| (seat, id)));
-                results.outcomes.remove(&seat);
                 // At the very turn of an assignment it would pass for the former occupant's.
                 if self.turns == 0 || self.seating.held_from(seat) < self.turns {
                     results.reissued_at.insert(seat, self.turns);
                 }
-                self.logins.remove(&seat);
+                self.hand_over(seat, Handover::Reissue);
             }
         }
     }
@@ -313,7 +312,10 @@ impl MatchState {
             }
             Event::Resumed => self.phase = Phase::Playing,
             Event::SnapshotDue => self.snapshot_due = true,
-            Event::Diverged(ref flag) => self.snapshot_votes.withdrawals.flagged(flag),
+            Event::Diverged(ref flag) => {
+                self.snapshot_votes.withdrawals.flagged(flag);
+                self.seating.note_flag(flag);
+            }
             Event::Ending { reason } => {
                 (self.phase, self.ending) = (Phase::Ending, Some((self.turns, reason)));
                 self.results.finished_in_play = self.attendance.finished;
@@ -340,6 +342,9 @@ impl MatchState {
         if std::mem::take(&mut self.snapshot_due) {
             let barred = self.left | self.results.second_seats(self.left);
             self.snapshot_votes.open(self.turns, link, self.playing, barred, spec);
+            let retired = self.snapshot_votes.withdrawals.retired.iter();
+            let loaders = retired.map(|won| self.possible_loaders(won, spec.seats)).collect();
+            self.snapshot_votes.withdrawals.trim_retired(loaders);
         }
         self.link = link;
         self.turns += 1;

@@ -5,17 +5,20 @@
 
 use crate::vote_hashes::VoteHashes;
 use ironfield_protocol::client::SnapshotClaim;
-use ironfield_protocol::format::Since;
+use ironfield_protocol::format::{Needs, Since};
 use ironfield_protocol::limits::WITHDRAWALS_KEPT;
 use ironfield_protocol::turn::Divergence;
 use ironfield_protocol::upstream::Withdrawal;
-use ironfield_protocol::{Seat, SeatSet, StateHash, TurnNumber};
+use ironfield_protocol::{Digest, PerSeat, Seat, SeatSet, StateHash, TurnNumber, WonSnapshot};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
 /// The most old wins that are kept, which is over four hours' worth by default. One revocation may
 /// withdraw them all, and as many newer snapshots.
 const OLD_WINS_MAX: usize = WITHDRAWALS_KEPT / 2;
+
+/// The most wins that are kept beyond those, for a referee alone.
+const RETIRED_WINS_MAX: usize = 256;
 
 /// Who is for and against a claim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +45,34 @@ pub(crate) struct Win {
     pub hashes: VoteHashes,
     /// The seats that can no longer back it.
     pub barred: SeatSet,
+    #[serde(default, with = "Since::<3>")]
+    pub bytes: Option<WonBytes>,
+}
+
+/// What the seats have said of a winner's bytes. Two states can have the same hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct WonBytes {
+    pub digest: Digest,
+    pub vouchers: SeatSet,
+    /// The seats that vouched for other bytes.
+    pub disputers: SeatSet,
+}
+
+impl WonBytes {
+    pub fn if_format_allows(self) -> Option<WonBytes> {
+        Needs::<3>::met_by_scope().and(Some(self))
+    }
+}
+
+impl Win {
+    pub fn for_a_referee(&self) -> WonSnapshot {
+        WonSnapshot {
+            turn: self.turn,
+            hash: self.hash,
+            seats: self.bytes.map_or(self.hashes.holders(self.hash), |it| it.vouchers),
+            digest: self.bytes.map(|it| it.digest),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +95,9 @@ pub(crate) struct Withdrawals {
     /// The last withdrawals, which a client that was away must be told of, and how many were ever added.
     recent: VecDeque<Withdrawal>,
     pub count: usize,
+    /// The wins that are too old to be watched, and may have misled a seat.
+    #[serde(default, with = "Since::<3>")]
+    pub retired: Vec<WonSnapshot>,
 }
 
 impl Withdrawals {
@@ -85,8 +119,23 @@ impl Withdrawals {
     pub fn watch(&mut self, win: Win) {
         self.old_wins.insert(self.old_wins.partition_point(|it| it.turn < win.turn), win);
         if self.old_wins.len() > OLD_WINS_MAX {
-            self.old_wins.remove(0);
+            let oldest = self.old_wins.remove(0);
+            self.retired.extend(Needs::<3>::met_by_scope().map(|_| oldest.for_a_referee()));
         }
+    }
+
+    /// Forgets the retired wins that can have misled nobody, given the seats that may have loaded each. If too
+    /// many remain, those go whose loaders all have many others. So no seat can crowd out the one that misled another.
+    pub fn trim_retired(&mut self, loaders: Vec<SeatSet>) {
+        let mut kept = Vec::from_iter(self.retired.drain(..).zip(loaders));
+        kept.retain(|(_, loaders)| !loaders.is_empty());
+        while kept.len() > RETIRED_WINS_MAX {
+            let mut counts = PerSeat::<u32>::default();
+            kept.iter().flat_map(|(_, loaders)| loaders.iter()).for_each(|seat| counts[seat] += 1);
+            let fewest = |&at: &usize| kept[at].1.iter().map(|seat| counts[seat]).min();
+            kept.remove((0..kept.len()).rev().max_by_key(fewest).unwrap_or(0));
+        }
+        self.retired.extend(kept.into_iter().map(|(won, _)| won));
     }
 
     pub fn old_wins(&self) -> impl Iterator<Item = &Win> {

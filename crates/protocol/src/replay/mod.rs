@@ -35,8 +35,9 @@ const MAGIC: &[u8; 8] = b"IFREPLAY";
 /// The version of a file that has no result, and of one that has.
 const VERSION: u8 = 1;
 const VERSION_WITH_RESULT: u8 = 2;
-/// The longest result. The most seats, with the longest ids and outcomes, take about 275 KiB.
-const RESULT_BYTES_MAX: u32 = 512 << 10;
+/// The longest result. The most seats, with the longest ids and outcomes, take about 275 KiB, and the most
+/// occupants and snapshots take as much again.
+const RESULT_BYTES_MAX: u32 = 1 << 20;
 /// The length of the magic, the version and the codec together.
 const PREAMBLE_BYTES: usize = MAGIC.len() + 2;
 const ZSTD_LEVEL: i32 = 3;
@@ -282,6 +283,10 @@ impl Preamble {
                     remarks.snapshots.iter().map(|it| (it.turn, it.hash, Recipients(it.seats)));
                 frame::put_value(&mut bytes, &Vec::from_iter(all));
             }
+            let digests = Vec::from_iter(remarks.snapshots.iter().map(|it| it.digest));
+            if digests.iter().any(Option::is_some) {
+                frame::put_value(&mut bytes, &digests);
+            }
             bytes
         };
         Preamble { codec, encoded_result: result.map(encode) }
@@ -323,13 +328,19 @@ impl Preamble {
     }
 }
 
-/// All but the result may be absent. Bytes that follow the snapshots are ignored, so that a later version can add more.
+/// All but the result may be absent. Bytes that follow the digests are ignored, so that a later version can add more.
 fn parse_result(mut bytes: &[u8]) -> Result<(MatchResult, Remarks), ReplayError> {
     let mut result: MatchResult = frame::take_value(&mut bytes).map_err(|_| ReplayError::Result)?;
     let mut remarks: Remarks = take_if_present(&mut bytes)?;
     result.set_occupancies(take_if_present(&mut bytes)?).ok_or(ReplayError::Result)?;
     let snapshots: Vec<_> = take_if_present(&mut bytes)?;
-    let won = |(turn, hash, Recipients(seats))| WonSnapshot { turn, hash, seats };
+    let mut digests = take_if_present::<Vec<_>>(&mut bytes)?.into_iter();
+    let won = |(turn, hash, Recipients(seats))| WonSnapshot {
+        turn,
+        hash,
+        seats,
+        digest: digests.next().flatten(),
+    };
     remarks.snapshots = snapshots.into_iter().map(won).collect();
     Ok((result, remarks))
 }

@@ -213,7 +213,12 @@ mod tests {
         let (mut replay, added) =
             (recorded(20), MatchResult { ended_unix_s: Some(9), ..MatchResult::default() });
         let first = replay.write(Codec::Zstd);
-        let won = crate::WonSnapshot { turn: 600, hash: 7.into(), seats: crate::SeatSet::all(9) };
+        let won = crate::WonSnapshot {
+            turn: 600,
+            hash: 7.into(),
+            seats: crate::SeatSet::all(9),
+            digest: Some(crate::Digest::of(b"state")),
+        };
         let remarks = Remarks { reissued_at: vec![(crate::Seat(1), 300)], snapshots: vec![won] };
         let second = all(with_result(&first[..], first.len() as u64, (&added, &remarks)).unwrap());
         replay.set_remarks(remarks);

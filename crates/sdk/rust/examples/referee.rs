@@ -47,9 +47,9 @@ impl Referee {
         for status in events.iter().filter_map(|event| event.get("status")) {
             let id = serde_json::from_value(status["id"].clone())?;
             let result: Option<MatchResult> = serde_json::from_value(status["result"].clone())?;
-            // Only a ranked match names its players, and the feed may repeat an event.
+            // Only a ranked match names its players, though a seat may stay open. The feed may repeat an event.
             let ranked =
-                result.filter(|result| result.seats.iter().all(|seat| seat.player.is_some()));
+                result.filter(|result| result.seats.iter().any(|seat| seat.player.is_some()));
             if let Some(result) = ranked.filter(|_| !self.rulings.contains_key(&id)) {
                 if let Some(cut_off) = serde_json::from_value(status["cut_off"].clone())? {
                     self.note_cut_off(id, &result, cut_off);
@@ -101,9 +101,13 @@ impl Referee {
                     answer => answer?.bytes()?,
                 };
                 let ruling = adjudicate(&Replay::read(&file, BODY_BYTES_MAX)?, Tug::outcome)?;
-                let [honest, dishonest, forfeits] =
+                let [honest, mut dishonest, mut forfeits] =
                     [ruling.honest, ruling.dishonest, ruling.forfeits]
                         .map(|seats| names(seats.iter().map(|seat| seat.index()).collect()));
+                for former in ruling.former_occupants {
+                    dishonest.extend(former.player.clone().filter(|_| former.dishonest));
+                    forfeits.extend(former.player.filter(|_| former.forfeits));
+                }
                 // The forfeits stand, or a cheat could stop one resumed match after another.
                 if let Some(turns) = ruling.resume_from {
                     let resume = format!("resume it from its replay, with turns={turns}");

@@ -3,10 +3,15 @@
 //! In a duel there is no majority, so the server can say only that the seats disagree. But the
 //! turns decide the game, and nobody can alter those. A backend that plays them learns the truth.
 
+mod absences;
+
 use crate::Game;
+use absences::Absences;
 use ironfield_protocol::replay::Replay;
 use ironfield_protocol::turn::{EndReason, Event};
-use ironfield_protocol::{Exit, MatchResult, Outcome, Seat, SeatSet, StateHash, TurnNumber};
+use ironfield_protocol::{
+    Digest, Exit, MatchResult, Outcome, Seat, SeatSet, StateHash, TurnNumber, WonSnapshot,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What really happened in a match, and which seats said so.
@@ -27,13 +32,14 @@ pub struct Ruling {
     pub recovered: SeatSet,
     /// The seats that lose whatever `outcome` says: the dishonest ones, the no-shows and, if the
     /// game was never decided, those that quit it. A seat that an official removed is neither a
-    /// no-show nor a quitter.
+    /// no-show nor a quitter, unless its player had given an outcome and gone by then.
     pub forfeits: SeatSet,
     /// If the match has no result, the `turns` to resume it from. That is so if it stopped undecided,
     /// and not by the backend's `end`, with two or more seats that do not forfeit. It is no draw, since a
     /// loser can bring that about.
     pub resume_from: Option<TurnNumber>,
-    /// The players whose seat was assigned to another, in the order of seats and then of time.
+    /// The players whose seat was assigned to another, in the order of seats and then of time. One that had a
+    /// substitute is listed only if it forfeits, because it was absent and the substitute never came.
     pub former_occupants: Vec<FormerOccupant>,
 }
 
@@ -67,8 +73,8 @@ pub enum AdjudicationError {
 /// while the game is undecided. Its first answer other than `None` is the true outcome. A seat's
 /// outcome is judged at the turn at which it was given, so one that came true only later is false.
 /// The turns after `Ending` decide nothing, since nobody could play in them, but a seat that says
-/// what they led to is no liar. Seats that have passed off a false snapshot are dishonest. Any other may
-/// have loaded it, so what it says of later turns is no lie, and it is no quitter if it then goes.
+/// what they led to is no liar. Seats that have passed off a snapshot whose hash or bytes are false
+/// are dishonest. Any other may have loaded it, so what it says of later turns is no lie, and it is no quitter if it then goes.
 ///
 /// Take the replay from your own cluster, never from a player: anyone can write a valid replay.
 pub fn adjudicate<G: Game>(
@@ -89,24 +95,27 @@ pub fn adjudicate<G: Game>(
         world.step(&turn);
         decided = decided.or_else(|| Some((turn.number(), Outcome(outcome_of(&world)?))));
         if let Some(hashes) = reported.get(&turn.number()) {
-            let truth = world.hash();
+            let truth = Word::Hash(world.hash());
+            let won = replay.remarks().snapshots.iter().find(|it| it.turn == turn.number());
+            let saved =
+                won.and_then(|it| it.digest).map(|_| Word::Digest(Digest::of(&world.save())));
+            let is_false = |word| word != truth && Some(word) != saved;
             if turn.events().any(|it| matches!(it, Event::Ending { .. })) {
                 let who = |is_true| {
-                    hashes.iter().filter(move |it| (it.1 == truth) == is_true).map(|it| it.0)
+                    hashes.iter().filter(move |it| is_false(it.1) != is_true).map(|it| it.0)
                 };
                 recovered = SeatSet::from_iter(who(true)) - who(false).collect();
             }
-            for &(seat, hash) in hashes {
-                let is_lie = hash != truth && forged_at.is_none();
+            for &(seat, word) in hashes {
+                let is_lie = is_false(word) && forged_at.is_none();
                 match former_occupant(result, seat, turn.number()) {
                     Some(at) => former_liars.extend(is_lie.then_some((seat, at))),
                     None if is_lie => dishonest.insert(seat),
-                    None if hash != truth => mistaken.insert(seat),
+                    None if is_false(word) => mistaken.insert(seat),
                     None => spoke.insert(seat),
                 }
             }
-            let mut snapshots = replay.remarks().snapshots.iter();
-            if snapshots.any(|it| it.turn == turn.number() && it.hash != truth) {
+            if won.into_iter().flat_map(Word::all_of).any(is_false) {
                 forged_at.get_or_insert(turn.number());
             }
         }
@@ -117,9 +126,9 @@ pub fn adjudicate<G: Game>(
     // A game may take any requested `Ending` for its whistle, but a suspension's decides nothing.
     let turns_of_play = ending.map_or(TurnNumber::MAX, |(last, _)| last + u32::from(!is_suspended));
     let in_play = decided.clone().filter(|&(turn, _)| turn < turns_of_play);
-    let (quitters, excused) = quitters(replay, result, forged_at);
-    // Whoever is away from a suspended match may return to its fork.
-    let quitters = if in_play.is_none() && !is_suspended { quitters } else { SeatSet::EMPTY };
+    let absences = Absences::of(replay, result, forged_at);
+    // Whoever is away from a suspended match may return to its fork, and that may decide the game.
+    let can_be_quit = in_play.is_none() && !is_suspended;
     let (mut absent, mut contenders, mut former_occupants) = (SeatSet::EMPTY, 0, Vec::new());
     for (seat, said) in (0..).map(Seat).zip(&result.seats) {
         if let Some(given) = &said.outcome {
@@ -133,22 +142,25 @@ pub fn adjudicate<G: Game>(
                 if may_be_misled { &mut mistaken } else { &mut dishonest }.insert(seat);
             }
         }
-        if !said.removed && (said.no_show || quitters.contains(seat)) {
+        let is_excused = said.removed && said.occupants.last().is_none_or(|it| it.exit.is_none());
+        if !is_excused && (said.no_show || can_be_quit && absences.quitters.contains(seat)) {
             absent.insert(seat);
         }
-        contenders +=
-            usize::from(!said.removed && !said.open && !(dishonest | absent).contains(seat));
-        for (at, occupant) in said.occupants.iter().enumerate() {
-            let Some(exit) = occupant.exit.filter(|&it| it != Exit::Substituted) else { continue };
-            let (player, dishonest) = (occupant.player.clone(), former_liars.contains(&(seat, at)));
-            let has_quit = in_play.is_none() && !excused.contains(&(seat, at));
-            let is_absent = exit != Exit::Removed && (occupant.no_show || has_quit);
-            former_occupants.push(FormerOccupant {
+        let is_out = (dishonest | absent | absences.left_unplayed).contains(seat);
+        contenders += usize::from(!said.removed && !said.open && !is_out);
+        for (at, pair) in said.occupants.windows(2).enumerate() {
+            let (occupant, dishonest) = (&pair[0], former_liars.contains(&(seat, at)));
+            let has_quit = can_be_quit && !absences.excused.contains(&(seat, at));
+            let is_absent = occupant.exit != Some(Exit::Removed) && (occupant.no_show || has_quit);
+            let is_listed = occupant.exit != Some(Exit::Substituted)
+                || is_absent && absences.unrelieved.contains(&(seat, at));
+            let (player, forfeits) = (occupant.player.clone(), dishonest || is_absent);
+            former_occupants.extend(is_listed.then_some(FormerOccupant {
                 seat,
                 player,
                 dishonest,
-                forfeits: dishonest || is_absent,
-            });
+                forfeits,
+            }));
         }
     }
     let outcome = in_play.map(|(_, outcome)| outcome);
@@ -174,70 +186,23 @@ fn former_occupant(result: &MatchResult, seat: Seat, turn: TurnNumber) -> Option
     successors.iter().position(|next| next.from_turn > Some(turn))
 }
 
-/// The seats that left, or were dropped and did not come back, while the match went on without
-/// them. The last to go had nobody left to play, and so is no quitter. A seat that left a recorded log
-/// cannot come back, so the match that goes on from that log always goes on without it.
-///
-/// One that went after a forgery is no quitter either, since its game may have shown the match to be over.
-///
-/// The second set has the former occupants who are excused in these ways.
-fn quitters(
-    replay: &Replay,
-    result: &MatchResult,
-    forged_at: Option<TurnNumber>,
-) -> (SeatSet, BTreeSet<(Seat, usize)>) {
-    let mut replaced = Vec::new();
-    let (mut playing, mut gone_at, mut ending) = (SeatSet::EMPTY, BTreeMap::new(), 0);
-    let (mut left, mut left_before_start) = (SeatSet::EMPTY, SeatSet::EMPTY);
-    for turn in replay.turns() {
-        for event in turn.events() {
-            if let Event::Left { seat } = event {
-                left.insert(seat);
-            }
-            match event {
-                Event::Started { present } => {
-                    let gone: SeatSet = std::mem::take(&mut gone_at).into_keys().collect();
-                    (playing, left_before_start) = (present, left_before_start | (gone & left));
-                    replaced.clear();
-                }
-                Event::Joined { seat } => {
-                    playing.insert(seat);
-                    gone_at.remove(&seat);
-                }
-                Event::Assigned { seat, .. } => {
-                    let former = former_occupant(result, seat, turn.number().saturating_sub(1));
-                    replaced.extend(gone_at.remove(&seat).map(|(gone, _)| (gone, seat, former)));
-                    left.remove(seat);
-                    left_before_start.remove(seat);
-                }
-                Event::Left { seat } | Event::Dropped { seat } if playing.contains(seat) => {
-                    playing.remove(seat);
-                    gone_at.insert(seat, (turn.number(), matches!(event, Event::Dropped { .. })));
-                }
-                Event::Ending { .. } => ending = turn.number(),
-                _ => {}
-            }
-        }
+/// What a seat has said of the state after a turn.
+#[derive(Clone, Copy, PartialEq)]
+enum Word {
+    Hash(StateHash),
+    Digest(Digest),
+}
+
+impl Word {
+    fn all_of(won: &WonSnapshot) -> impl Iterator<Item = Word> {
+        [Word::Hash(won.hash)].into_iter().chain(won.digest.map(Word::Digest))
     }
-    let last = gone_at.values().map(|it| it.0).chain(replaced.iter().map(|it| it.0)).max();
-    let may_be_misled = |gone| forged_at.is_some_and(|it| it < gone);
-    replaced.retain(|&(gone, ..)| playing.is_empty() && Some(gone) == last || may_be_misled(gone));
-    let excused = replaced.into_iter().filter_map(|(_, seat, at)| Some((seat, at?))).collect();
-    // A drop may itself end the match, if the seats that stay have finished.
-    let has_quit = |(turn, was_dropped)| match playing.is_empty() {
-        true => Some(turn) < last,
-        false => turn < ending || was_dropped,
-    };
-    gone_at.retain(|_, &mut gone| has_quit(gone) && !may_be_misled(gone.0));
-    // Only a log that named its players has said whom an official removed.
-    let is_named =
-        |seat: &Seat| result.seats.get(seat.index()).is_some_and(|it| it.player.is_some());
-    (left_before_start.iter().filter(is_named).chain(gone_at.into_keys()).collect(), excused)
 }
 
 /// The hashes that a replay shows for each turn: those of its divergences and snapshots, and the final
 /// ones. Those that may be of a player whom the result does not list are left out.
-fn reported_hashes(replay: &Replay) -> BTreeMap<TurnNumber, Vec<(Seat, StateHash)>> {
+fn reported_hashes(replay: &Replay) -> BTreeMap<TurnNumber, Vec<(Seat, Word)>> {
+    let words = |all: Vec<_>| all.into_iter().map(|(seat, hash)| (seat, Word::Hash(hash)));
     let (mut reported, mut ending) = (BTreeMap::<_, Vec<_>>::new(), 0);
     let mut assignments = BTreeSet::new();
     for turn in replay.turns() {
@@ -247,16 +212,19 @@ fn reported_hashes(replay: &Replay) -> BTreeMap<TurnNumber, Vec<(Seat, StateHash
                 Event::Started { .. } => reported.clear(),
                 Event::Assigned { seat, .. } => _ = assignments.insert((seat, turn.number())),
                 Event::Diverged(found) => {
-                    reported.entry(found.turn).or_default().extend(found.hashes);
+                    reported.entry(found.turn).or_default().extend(words(found.hashes));
                 }
                 Event::Ending { .. } => ending = turn.number(),
-                Event::Ended { hashes } => reported.entry(ending).or_default().extend(hashes),
+                Event::Ended { hashes } => {
+                    reported.entry(ending).or_default().extend(words(hashes))
+                }
                 _ => {}
             }
         }
     }
     for won in &replay.remarks().snapshots {
-        reported.entry(won.turn).or_default().extend(won.seats.iter().map(|seat| (seat, won.hash)));
+        let of_each = |word| won.seats.iter().map(move |seat| (seat, word));
+        reported.entry(won.turn).or_default().extend(Word::all_of(won).flat_map(of_each));
     }
     let reissues = replay.remarks().reissued_at.iter().map(|&(seat, turns)| {
         let assigned = assignments.range((seat, 0)..(seat, turns)).next_back();

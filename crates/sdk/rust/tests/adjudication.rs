@@ -2,8 +2,8 @@ use ironfield_client::{AdjudicationError, FormerOccupant, Game, Ruling, adjudica
 use ironfield_protocol::replay::{Header, Replay};
 use ironfield_protocol::turn::{Divergence, EndReason, Event, Turn, TurnWriter};
 use ironfield_protocol::{
-    Exit, MatchResult, MatchSpec, Occupant, Outcome, Remarks, Seat, SeatResult, SeatSet, StateHash,
-    WonSnapshot,
+    Digest, Exit, MatchResult, MatchSpec, Occupant, Outcome, Remarks, Seat, SeatResult, SeatSet,
+    StateHash, WonSnapshot,
 };
 
 /// A game that counts turns, and is decided by its fifth. Its outcome keeps changing after that.
@@ -326,7 +326,8 @@ fn a_seat_that_goes_after_a_forgery_is_no_quitter() {
     let backfilled = [&events[..], &[Event::Assigned { seat, data: vec![] }]].concat();
     for (turn, has_quit) in [(1, false), (3, true)] {
         let rule = |mut replay: Replay| {
-            let forgery = WonSnapshot { turn, hash: 666.into(), seats: SeatSet::all(1) };
+            let forgery =
+                WonSnapshot { turn, hash: 666.into(), seats: SeatSet::all(1), digest: None };
             replay.set_remarks(Remarks { reissued_at: vec![], snapshots: vec![forgery] });
             adjudicate(&replay, |_: &Clock| None).unwrap()
         };
@@ -335,5 +336,139 @@ fn a_seat_that_goes_after_a_forgery_is_no_quitter() {
         let ruling =
             rule(handed_over(replay(played(8, &backfilled, &[]), [None; 2]), Exit::Left, 4));
         assert_eq!(ruling.former_occupants[0].forfeits, has_quit);
+    }
+}
+
+fn undecided(replay: &Replay) -> Ruling {
+    adjudicate(replay, |_: &Clock| None).unwrap()
+}
+
+/// Gives seat 1 occupants with these first turns and exits.
+fn occupied(
+    mut replay: Replay,
+    all: &[(Option<u32>, Option<Exit>)],
+    change: impl Fn(&mut SeatResult),
+) -> Replay {
+    let mut result = replay.result().unwrap().clone();
+    let occupant = |&(from_turn, exit)| Occupant { from_turn, exit, ..Occupant::default() };
+    result.seats[1].occupants = all.iter().map(occupant).collect();
+    change(&mut result.seats[1]);
+    replay.set_result(Some(result));
+    replay
+}
+
+/// Whether each listed former occupant forfeits, and whether seat 1 does.
+fn forfeits(ruling: Ruling) -> (Vec<bool>, bool) {
+    let former = ruling.former_occupants.iter().map(|it| it.forfeits);
+    (former.collect(), ruling.forfeits.contains(Seat(1)))
+}
+
+#[test]
+fn false_bytes_under_a_true_hash_are_blamed_on_those_who_vouched_for_them() {
+    for (state, liar) in [(2, 0b10), (9, 0b01)] {
+        let mut replay = replay(played(8, &[], &[8, 666]), [None; 2]);
+        let digest = Some(Digest::of(&[state]));
+        let won = WonSnapshot { turn: 1, hash: 2.into(), seats: SeatSet::all(1), digest };
+        replay.set_remarks(Remarks { reissued_at: vec![], snapshots: vec![won] });
+        assert_eq!(undecided(&replay).forfeits, SeatSet::from_bits(liar));
+    }
+}
+
+#[test]
+fn a_substitute_does_not_answer_for_its_forerunners_drop() {
+    let seat = Seat(1);
+    let dropped = [Event::Started { present: SeatSet::all(2) }, Event::Dropped { seat }];
+    let substituted = (None, Some(Exit::Substituted));
+    let rule = |turns, then: &[Event], all: &[_]| {
+        let events = played(turns, &[&dropped, then].concat(), &[]);
+        let replay = occupied(replay(events, [None; 2]), all, |_| {});
+        forfeits(adjudicate(&replay, |_: &Idle| None).unwrap())
+    };
+    let two = [substituted, (Some(2), None)];
+    assert_eq!(rule(8, &[], &two), (vec![true], false));
+    assert_eq!(rule(8, &[Event::Joined { seat }], &two), (vec![], false));
+    assert_eq!(rule(700, &[], &two), (vec![true], true), "it has had its time to come");
+    let backfill = [Event::Left { seat }, Event::Assigned { seat, data: vec![] }];
+    let three = [substituted, (Some(2), Some(Exit::Dropped)), (Some(3), None)];
+    assert_eq!(rule(8, &backfill, &three), (vec![true, false], false));
+}
+
+/// A game in which nothing happens, for however many turns.
+struct Idle;
+
+impl Game for Idle {
+    fn begin(_: &MatchSpec) -> Idle {
+        Idle
+    }
+
+    fn step(&mut self, _: &Turn) {}
+
+    fn hash(&self) -> StateHash {
+        0.into()
+    }
+
+    fn save(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn load(_: &[u8]) -> Option<Idle> {
+        Some(Idle)
+    }
+}
+
+#[test]
+fn a_no_show_forfeits_unless_its_substitute_comes() {
+    let events = [Event::Started { present: SeatSet::all(1) }, Event::Joined { seat: Seat(1) }];
+    for (len, former) in [(1, vec![true]), (2, vec![])] {
+        let all = [(None, Some(Exit::Substituted)), (Some(1), None)];
+        let replay = replay(played(8, &events[..len], &[]), [None; 2]);
+        let replay = occupied(replay, &all, |it| it.occupants[0].no_show = true);
+        assert_eq!(forfeits(undecided(&replay)), (former, false));
+    }
+}
+
+#[test]
+fn a_removal_does_not_excuse_a_player_whose_exit_was_settled() {
+    let events = [Event::Started { present: SeatSet::all(2) }, Event::Left { seat: Seat(1) }];
+    for exit in [None, Some(Exit::Left)] {
+        let replay = replay(played(8, &events, &[]), [None; 2]);
+        let replay = occupied(replay, &[(None, exit)], |it| it.removed = true);
+        assert_eq!(forfeits(undecided(&replay)), (vec![], exit.is_some()));
+    }
+}
+
+#[test]
+fn a_suspension_makes_no_quitter_of_a_player_who_was_replaced() {
+    let turns = [
+        vec![Event::Started { present: SeatSet::all(2) }],
+        vec![Event::Left { seat: Seat(1) }, Event::Assigned { seat: Seat(1), data: vec![] }],
+        vec![Event::Ending { reason: EndReason::Requested }, Event::SUSPENSION_MARK],
+        vec![Event::Ended { hashes: vec![] }],
+    ];
+    let replay = handed_over(replay_of_turns(turns, [None; 2]), Exit::Left, 1);
+    assert_eq!(forfeits(undecided(&replay)), (vec![false], false));
+}
+
+#[test]
+fn no_match_is_resumed_for_a_newcomer_who_left_while_loading() {
+    let (seat, started) = (Seat(1), Event::Started { present: SeatSet::all(1) });
+    let events = [started, Event::Assigned { seat, data: vec![] }, Event::Left { seat }];
+    for (len, resume_from) in [(2, Some(7)), (3, None)] {
+        let mut events = played(8, &events[..len], &[]);
+        events[7] = Event::Ending { reason: EndReason::Finished };
+        assert_eq!(undecided(&replay(events, [None; 2])).resume_from, resume_from);
+    }
+}
+
+#[test]
+fn a_fork_makes_no_quitter_of_a_seat_that_left_after_a_forgery() {
+    let started = |seats| Event::Started { present: SeatSet::all(seats) };
+    let events = [started(2), Event::Left { seat: Seat(1) }, started(1)];
+    for (turn, has_quit) in [(0, false), (3, true)] {
+        let replay = replay(played(8, &events, &[]), [None; 2]);
+        let mut replay = occupied(replay, &[], |it| it.player = Some("bob".into()));
+        let forgery = WonSnapshot { turn, hash: 666.into(), seats: SeatSet::all(1), digest: None };
+        replay.set_remarks(Remarks { reissued_at: vec![], snapshots: vec![forgery] });
+        assert_eq!(undecided(&replay).forfeits.contains(Seat(1)), has_quit);
     }
 }

@@ -52,6 +52,7 @@ impl Sequencer {
                     && player.as_ref() != self.record.state.results.players.get(&seat)
                 {
                     self.record.note_since_2(|needs| Note::Substituted(needs, seat));
+                    self.expect_substitute(seat);
                 }
                 self.record.league_note(LeagueNote::Reissued { seat, generation, player, token });
             }
@@ -151,6 +152,16 @@ impl Sequencer {
             let awaited = self.lifecycle.awaited(&self.spec, state);
             self.record.league_note(LeagueNote::NoLongerAwaited(awaited));
             self.record.league_note(LeagueNote::Pause(Some(ImposedPause::Official { left_ms: 0 })));
+        }
+    }
+
+    /// Gives the substitute of a player who has never come its own time to do so.
+    fn expect_substitute(&mut self, seat: Seat) {
+        let state = &self.record.state;
+        if state.phase != Phase::Waiting && !state.played.contains(seat) {
+            let grace = self.spec.start_timeout_s * u32::from(self.spec.turn_hz);
+            let due = state.turns.saturating_add(grace);
+            self.record.note_since_3(|needs| Note::Due(needs, seat, due));
         }
     }
 

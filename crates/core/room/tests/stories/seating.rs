@@ -519,7 +519,6 @@ fn a_fork_does_not_take_a_newcomer_for_the_backer_whose_seat_it_has() {
 }
 
 #[test]
-#[should_panic(expected = "the forgery is forgotten")]
 fn a_referee_is_shown_a_forged_snapshot_however_many_have_followed_it() {
     let mut table = Table::playing(spec(3));
     for turn in (1..300).map(|count| 600 * count) {
@@ -598,5 +597,94 @@ fn a_new_games_divergence_is_flagged_though_the_seats_last_game_had_diverged_too
             table.run(30);
             assert_eq!(table.flagged(), [10, 40], "change {at}, {late_by} late, {fails_over}");
         }
+    }
+}
+
+#[test]
+fn forgers_cannot_crowd_their_forgery_out_by_missing_later_votes() {
+    let mut table = Table::playing(MatchSpec { snapshot_every_turns: 40, ..spec(3) });
+    for count in 1..900 {
+        table.run_through(40 * count);
+        let backers = if count == 1 { [0, 1] } else { [count as u8 % 2, 2] };
+        let claim = claim(40 * count, 666, b"forged");
+        backers.into_iter().for_each(|seat| table.act(seat, Action::Vouch(claim)));
+    }
+    table.fail_over();
+    table.seat_everyone();
+    end(&mut table, &[0, 1, 2]);
+    let listed = table.room.status().remarks.snapshots;
+    assert!(listed[0].turn == 40 && listed.len() < 520, "{} from {:?}", listed.len(), listed[0]);
+}
+
+#[test]
+fn a_referee_is_shown_the_bytes_that_a_seat_has_not_vouched_for_though_it_gave_their_hash() {
+    for later in [0, 9] {
+        let mut table = playing(&["ann", "bob", "cat"]);
+        let forgery = claim(600, TRUE, b"forged");
+        for turn in (600..).step_by(600).take(1 + later) {
+            table.run_through(turn);
+            let backers = if turn == 600 { 0..2 } else { 0..3 };
+            backers.for_each(|it| table.act(it, Action::Vouch(claim(turn, TRUE, b"forged"))));
+        }
+        table.run(40);
+        end(&mut table, &[0, 1, 2]);
+        let [won] = table.room.status().remarks.snapshots[..] else { panic!("it is not listed") };
+        assert_eq!((won.seats, won.digest), (seats(&[0, 1]), Some(forgery.digest)));
+    }
+}
+
+#[test]
+fn a_result_shows_the_exit_of_a_quitter_whose_outcome_forced_its_removal() {
+    let mut table = playing(&["ann", "bob", "cat"]);
+    table.say_outcome(2, b"junk");
+    leave(&mut table, 2);
+    remove(&mut table, 2);
+    let seat = table.room.result().seats.remove(2);
+    let listed = Vec::from_iter(seat.occupants.iter().map(|it| (it.player.as_deref(), it.exit)));
+    assert_eq!((seat.removed, listed), (true, vec![(Some("cat"), Some(Exit::Left))]));
+}
+
+#[test]
+fn an_assignment_stands_through_a_reissue_until_its_player_is_replaced() {
+    let mut table = playing(&["ann", ""]);
+    table.order(assignment(&table, 77, 1, "bob")).unwrap();
+    for (player, stands) in [(None, true), (Some("bob"), true), (Some("cat"), false), (None, false)]
+    {
+        reissue(&mut table, 1, player);
+        table.fail_over();
+        assert_eq!(table.room.announced_turn(77, Some(Seat(1))).ok(), stands.then_some(100));
+    }
+}
+
+#[test]
+fn the_substitute_of_a_no_show_has_its_own_time_to_come() {
+    let mut table = lobby(&["ann", "bob"]);
+    come(&mut table, 0);
+    table.order(Order::Start(needs())).unwrap();
+    table.run(700);
+    reissue(&mut table, 1, Some("max"));
+    for (ticks, is_no_show) in [(590, false), (20, true)] {
+        table.run(ticks);
+        let seat = table.room.result().seats.remove(1);
+        assert_eq!((seat.occupants[0].no_show, seat.no_show), (true, is_no_show));
+    }
+}
+
+#[test]
+fn nobody_is_a_no_show_before_its_time_however_a_match_that_was_started_now_ends() {
+    let endings: [fn(&mut Table); 3] = [
+        |table| table.finish_with(0, b"ann won"),
+        |table| table.vanish(0),
+        |table| table.sequencer.suspend(table.now, needs()).unwrap(),
+    ];
+    for end in endings {
+        let spec = MatchSpec { start_timeout_s: 300, abandon_after_s: 10, ..spec(2) };
+        let mut table = Table::waiting(spec);
+        come(&mut table, 0);
+        table.order(Order::Start(needs())).unwrap();
+        table.run(1);
+        end(&mut table);
+        table.run(600);
+        assert!(table.room.is_ended() && !table.room.result().seats[1].no_show);
     }
 }

@@ -395,11 +395,9 @@ fn the_referee_keeps_the_longest_cut_off_of_a_match_until_its_result_comes() {
     }
 }
 
-#[test]
-fn the_referee_keeps_the_forfeits_of_a_match_that_is_to_be_resumed() {
+/// What the referee says of a match with these three seats, which ended undecided in its first turn.
+fn ruling_on(seats: Value) -> String {
     let id = MatchId([1; 16]);
-    let cheat = json!({ "player": "cat", "outcome": "00", "turns_at_outcome": 1 });
-    let seats = json!([{ "player": "ann" }, { "player": "bob" }, cheat]);
     let result = json!({ "agreement": "unconfirmed", "seats": seats });
     let spec = ironfield_protocol::MatchSpec::with_seats(3);
     let mut replay = Replay::new(Header { spec, ..Header::default() });
@@ -416,8 +414,23 @@ fn the_referee_keeps_the_forfeits_of_a_match_that_is_to_be_resumed() {
     let answers = vec![(200, page.to_string().into_bytes()), (200, replay.write(Codec::Plain))];
     let mut referee = referee_with(answers);
     referee.read_feed().unwrap();
-    let ruling = &referee.rulings[&id];
+    referee.rulings.remove(&id).expect("the match has no ruling")
+}
+
+#[test]
+fn the_referee_keeps_the_forfeits_of_a_match_that_is_to_be_resumed() {
+    let cheat = json!({ "player": "cat", "outcome": "00", "turns_at_outcome": 1 });
+    let ruling = ruling_on(json!([{ "player": "ann" }, { "player": "bob" }, cheat]));
     assert!(ruling.contains("resume") && ruling.ends_with(r#"forfeited by ["cat"]"#), "{ruling}");
+}
+
+#[test]
+fn the_referee_rules_beside_an_open_seat_and_names_a_quitter_who_was_replaced() {
+    let occupants =
+        json!([{ "player": "bob", "exit": "left" }, { "player": "dan", "from_turn": 0 }]);
+    let backfilled = json!({ "player": "dan", "occupants": occupants });
+    let ruling = ruling_on(json!([{ "player": "ann" }, backfilled, { "open": true }]));
+    assert!(ruling.ends_with(r#"forfeited by ["bob"]"#), "{ruling}");
 }
 
 #[test]
