@@ -10,8 +10,8 @@ from record import expect, now
 from room import Room, rooms
 
 BOOT_GAP_S = 1.5
-LOST_FOLDER = ("has lost its archive folder, beside another host's loss or soon after a move. The only copies of some "
-               "matches may be gone. Bring a disk back, or run `ironfield admin accept-archive`")
+LOST_FOLDER = ("has lost its archive folder, beside another host's loss or reboot, or soon after a move. The only "
+               "copies of some matches may be gone. Bring a disk back, or run `ironfield admin accept-archive`")
 
 
 async def run(faults):

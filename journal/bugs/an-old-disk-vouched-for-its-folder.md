@@ -62,7 +62,7 @@ For the second fix: `two_disks_that_are_known_to_be_old_deny_no_replay`, `an_old
 `an_earlier_copy_that_is_mounted_under_a_blank_host_denies_no_replay`, `two_old_disks_deny_nothing_until_their_damage_is_accepted`, `a_loss_that_was_accepted_before_a_restore_does_not_cover_it`.
 These hold that no needless order is asked for: `disks_that_are_restored_one_at_a_time_need_no_order`, `a_loss_that_is_accepted_after_a_restore_covers_it`,
 `a_host_that_returns_from_its_accepted_loss_on_a_backup_needs_no_further_order`.
-`an_empty_folder_beside_a_backup_that_nobody_knows_to_be_old_denies_no_replay` is expected to fail.
+An empty folder beside a mere reboot [was mended later](an-empty-folder-trusted-a-rebooted-one.md).
 
 ## Cost
 

@@ -400,6 +400,9 @@ pub struct Cluster {
     /// How the cell's players are doing, or `None` if an older host has answered.
     #[serde(default, with = "OptionalSince::<2>")]
     pub play: Option<Play>,
+    /// Whether a group may be gone without a trace. Searches are then incomplete until an operator accepts that.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub untraced_loss: bool,
 }
 
 /// How the players of a [`Cluster`] are doing. The minutes are those of the last five, in the cell's own matches.

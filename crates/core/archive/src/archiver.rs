@@ -112,6 +112,16 @@ impl<R: Clone> Archiver<R> {
         self.keepers = with_failure_domains(keepers);
     }
 
+    /// Sets the stream of the batches that are begun from now on.
+    pub fn set_stream(&mut self, stream: u64) {
+        self.feed.set_stream(stream);
+    }
+
+    /// The stream of the batch that was begun last.
+    pub fn stream(&self) -> u64 {
+        self.feed.stream()
+    }
+
     /// Sets the time with which batches of the feed are dated from now on.
     pub fn set_time(&mut self, unix_s: u64) {
         self.unix_s = unix_s;

@@ -43,12 +43,14 @@ pub enum Begun {
 
 pub struct FeedWriter {
     stream: u64,
+    /// The stream of the next batch, which names no batch of another.
+    next_stream: u64,
     /// The number of the next batch. No number is used twice, because a write that seemed to fail
     /// may still have been stored.
     next_number: u64,
     /// The last batch that was stored, and when.
     last_stored: Option<(u64, u64)>,
-    head: Option<Head>,
+    head: Option<(u64, Head)>,
     /// The statuses that are in stored batches of which no other host has yet heard.
     unheard: BTreeSet<Name>,
     queued: Pending,
@@ -60,6 +62,7 @@ impl FeedWriter {
     pub fn new(stream: u64) -> FeedWriter {
         FeedWriter {
             stream,
+            next_stream: stream,
             next_number: 0,
             last_stored: None,
             head: None,
@@ -68,6 +71,16 @@ impl FeedWriter {
             writing: None,
             announced: BTreeSet::new(),
         }
+    }
+
+    pub fn set_stream(&mut self, stream: u64) {
+        if std::mem::replace(&mut self.next_stream, stream) != stream {
+            self.unheard.clear();
+        }
+    }
+
+    pub fn stream(&self) -> u64 {
+        self.stream
     }
 
     /// The match's divergences that this host has not put in the feed.
@@ -100,6 +113,9 @@ impl FeedWriter {
             return Some(Begun::AlreadyStored);
         }
         let (cut_offs, events) = events.partition(|it| matches!(it, FeedEvent::CutOff { .. }));
+        if self.stream != self.next_stream {
+            (self.stream, self.last_stored) = (self.next_stream, None);
+        }
         let name = Name::Batch { stream: self.stream, number: self.next_number };
         let (previous, stored_at) = self.last_stored.unzip();
         let previous_unix_s = stored_at.unwrap_or_default();
@@ -115,14 +131,15 @@ impl FeedWriter {
         let events = std::mem::take(&mut self.writing.as_mut().expect("a batch was begun").events);
         let number = self.next_number - 1;
         self.last_stored = Some((number, unix_s));
-        self.head = Some(Head::after(self.head, number, unix_s));
+        let earlier = self.head.filter(|it| it.0 == self.stream).map(|it| it.1);
+        self.head = Some((self.stream, Head::after(earlier, number, unix_s)));
         self.unheard.extend(events.iter().filter_map(status_in));
         self.note_announced(&events);
     }
 
     /// The stream and its head, once a batch has been stored.
     pub fn head(&self) -> (u64, Head) {
-        (self.stream, self.head.expect("a batch has been stored"))
+        self.head.expect("a batch has been stored")
     }
 
     /// Returns the requests that were waiting for the batch.

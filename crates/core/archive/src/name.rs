@@ -70,6 +70,19 @@ impl Name {
         }
     }
 
+    /// Whether it is stored at any time in its match's life, and not only once that is over.
+    pub fn is_companion(self) -> bool {
+        matches!(self, Name::Snapshot(..) | Name::Fork(..) | Name::Attachment(..))
+    }
+
+    /// Whether `other`, of the same match, must be kept for as long as this object is. A match needs its companions.
+    /// A cut-off needs whatever outranks it, or it would be served in its place.
+    pub fn needs(self, other: Name) -> bool {
+        let is_outranked = |turns| other.turns_kept().is_none_or(|theirs| theirs > turns);
+        matches!(self, Name::Status(_)) && other.is_companion()
+            || self.turns_kept().is_some_and(is_outranked)
+    }
+
     /// The name that the cell `reader` has for a batch of the cell `writer`.
     pub fn batch(reader: CellId, writer: CellId, stream: u64, number: u64) -> Name {
         match reader == writer {

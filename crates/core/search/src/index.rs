@@ -79,16 +79,25 @@ impl Tail {
         entries(&other.bytes).for_each(|it| self.push(&it));
     }
 
-    pub fn drop_before(&mut self, unix_s: u64) {
-        if self.span.is_some_and(|(oldest, _)| oldest.unix_s < unix_s) {
-            let all = std::mem::take(self);
-            entries(&all.bytes).filter(|it| it.key.unix_s >= unix_s).for_each(|it| self.push(&it));
-        }
+    /// Some of a file's entries.
+    pub fn of(file: &[u8], is_kept: impl Fn(&Entry) -> bool) -> Tail {
+        let mut kept = Tail::default();
+        entries(file).filter(is_kept).for_each(|it| kept.push(&it));
+        kept
     }
 
-    /// The file that it is to become, once it is large enough.
+    pub fn oldest(&self) -> Option<Key> {
+        self.span.map(|(oldest, _)| oldest)
+    }
+
+    /// Whether it is time to make a file of it.
+    pub fn is_full(&self) -> bool {
+        self.bytes.len() >= FILE_BYTES
+    }
+
+    /// The file that it would become, unless it is empty.
     pub fn as_file(&self, number: u64, written_unix_s: u64) -> Option<IndexFile> {
-        let (oldest, newest) = self.span.filter(|_| self.bytes.len() >= FILE_BYTES)?;
+        let (oldest, newest) = self.span?;
         Some(IndexFile { newest, oldest, number, written_unix_s })
     }
 }

@@ -76,6 +76,11 @@ impl Text {
         Text(fold(typed).into())
     }
 
+    /// The same without white space at its ends, which folding makes of a spacing accent too.
+    pub fn trimmed(typed: &str) -> Text {
+        Text(fold(typed).trim().into())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

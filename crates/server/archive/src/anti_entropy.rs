@@ -122,7 +122,10 @@ impl Archive {
     /// When the object was first archived, unless it has expired or is gone.
     pub(crate) async fn live_date(&self, cell: &impl Cell, name: Name) -> Result<Option<u64>> {
         let date = self.store.in_folder(move |folder| folder.archived_unix_s(name)).await?;
-        Ok(date.filter(|&date| !self.is_expired(cell, name, date)))
+        Ok(match date {
+            Some(date) if self.is_expired(cell, name, date).await => None,
+            date => date,
+        })
     }
 }
 

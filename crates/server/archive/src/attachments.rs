@@ -43,7 +43,8 @@ impl Archive {
         self.ingest_one(Name::Attachment(needs, id, attachment), blocking(write).await?).await
     }
 
-    /// Finds an attachment of a match of this cell, in whichever way it was stored.
+    /// Finds an attachment of a match of this cell, in whichever way it was stored. Most never exist, so it does
+    /// without silent hosts as [`find_safe`](Self::find_safe) does.
     pub async fn find_attachment(
         &self,
         cell: &impl Cell,
@@ -51,13 +52,18 @@ impl Archive {
         attachment: Attachment,
     ) -> Result<Lookup<Bytes>> {
         let Some(needs) = Needs::met_by(cell.format()) else { return Ok(Lookup::Absent) };
-        let status = self.find_match(cell, id, Part::Status).await;
+        let spared = self.spared(cell).await;
+        let Ok(status) = self.find_match_without(cell, id, Part::Status, &spared).await else {
+            return Ok(Lookup::Unreadable);
+        };
         if let Lookup::Found(status) = &status
             && let Some(bytes) = enclosed(&streaming::whole(status.clone()).await?, attachment)
         {
             return Ok(Lookup::Found(bytes));
         }
-        Ok(match (self.find(cell, Name::Attachment(needs, id, attachment)).await, status) {
+        let object =
+            self.find_without(cell, Name::Attachment(needs, id, attachment), &spared).await;
+        Ok(match (object.unwrap_or(Lookup::Unreadable), status) {
             (Lookup::Found(blob), _) => {
                 let file = streaming::whole(blob).await?;
                 Lookup::Found(

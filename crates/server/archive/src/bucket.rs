@@ -82,7 +82,7 @@ impl Bucket {
     }
 
     async fn write_probe_twice(&self) -> Result<()> {
-        use object_store::Error::AlreadyExists;
+        use object_store::Error::{AlreadyExists, NotModified, Precondition};
         let put = async || match self
             .objects
             .put_opts(&self.probe, "".into(), PutMode::Create.into())
@@ -93,8 +93,19 @@ impl Bucket {
         };
         put().await?;
         // Some services honour the condition only on a write in one piece.
-        if put().await? || self.create_in_parts(&self.probe, Blob::Memory("-".into())).await.is_ok()
-        {
+        let put_in_parts =
+            async || match self.create_in_parts(&self.probe, Blob::Memory("-".into())).await {
+                Err(error)
+                    if matches!(
+                        error.downcast_ref(),
+                        Some(Precondition { .. } | AlreadyExists { .. } | NotModified { .. })
+                    ) =>
+                {
+                    Ok(false)
+                }
+                other => other.map(|()| true).context("it takes no upload in parts"),
+            };
+        if put().await? || put_in_parts().await? {
             bail!(
                 "it ignores the condition `If-None-Match` on writes, so a result could be replaced"
             );

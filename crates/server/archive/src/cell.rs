@@ -49,6 +49,16 @@ pub trait Cell: Sync {
         std::future::ready(Vec::new())
     }
 
+    /// Whether the other hosts' folders have every object that is safe.
+    fn can_spare(&self, _hosts: &[NodeId]) -> impl Future<Output = bool> + Send {
+        std::future::ready(false)
+    }
+
+    /// Whether a match is on its replicas. It fails if that cannot be told.
+    fn is_live(&self, _id: MatchId) -> impl Future<Output = Result<bool>> + Send {
+        std::future::ready(Ok(false))
+    }
+
     /// The retired cells whose objects this one has taken over.
     fn inherited(&self) -> Vec<CellId> {
         Vec::new()

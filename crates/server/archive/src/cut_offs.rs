@@ -4,7 +4,9 @@
 //! match can have prefixes of several lengths, and a result besides. All of them are true, and none is ever
 //! replaced. They are ranked when they are read.
 
-use crate::{Archive, Blob, Cell, Keeper, Lookup, Name};
+use crate::find::are_lost;
+use crate::{Archive, Blob, Cell, Keeper, Lookup, Name, Result};
+use anyhow::ensure;
 use futures_util::future::join_all;
 use ironfield_core_archive::COPIES_NEEDED;
 use ironfield_protocol::{MatchId, NodeId};
@@ -64,25 +66,54 @@ impl Listed {
 impl Archive {
     /// Finds a match's replay or its status: that of its result, or else that of its longest cut-off.
     pub async fn find_match(&self, cell: &impl Cell, id: MatchId, part: Part) -> Lookup<Blob> {
-        let of_result = self.find(cell, part.of_result(id)).await;
+        self.find_match_without(cell, id, part, &[]).await.unwrap_or(Lookup::Unreadable)
+    }
+
+    /// The same, in the way of [`find_safe`](Self::find_safe).
+    pub async fn find_safe_match(&self, cell: &impl Cell, id: MatchId, part: Part) -> Lookup<Blob> {
+        let spared = self.spared(cell).await;
+        self.find_match_without(cell, id, part, &spared).await.unwrap_or(Lookup::Unreadable)
+    }
+
+    /// The same, in the way of [`find_without`](Self::find_without).
+    pub(crate) async fn find_match_without(
+        &self,
+        cell: &impl Cell,
+        id: MatchId,
+        part: Part,
+        spared: &[NodeId],
+    ) -> Result<Lookup<Blob>> {
+        let of_result = self.find_without(cell, part.of_result(id), spared).await?;
         if let Lookup::Found(_) = of_result {
-            return of_result;
+            return Ok(of_result);
         }
         let Listed { names, heard, silent } = self.list_cut_offs(cell, id).await;
+        let is_whole = are_dispensable(cell, &silent, spared).await;
         // A result whose turns are lost has no replay, and a prefix would pass for it.
         let has_result = names.contains(&Name::Status(id));
         let Some(name) = part.of_longest(&names).filter(|_| !has_result) else {
-            let is_sure = silent.is_empty() && !(has_result && part == Part::Status);
-            return if is_sure { of_result } else { Lookup::Unreadable };
+            let is_sure = is_whole && !(has_result && part == Part::Status);
+            return Ok(if is_sure { of_result } else { Lookup::Unreadable });
         };
         // A reader that has seen a result, or a longer prefix, must not be given this one after it.
-        let lost = cell.lost().await;
         let are_too_few = silent.len() < COPIES_NEEDED && heard.contains(&cell.me());
-        let is_best = are_too_few || silent.iter().all(|host| lost.contains(host));
-        if !is_best {
-            return Lookup::Unreadable;
+        if !are_too_few && !is_whole {
+            return Ok(Lookup::Unreadable);
         }
-        self.find(cell, name).await.found().map_or(Lookup::Unreadable, Lookup::Found)
+        let found = self.find_without(cell, name, spared).await?.found();
+        Ok(found.map_or(Lookup::Unreadable, Lookup::Found))
+    }
+
+    /// The objects of a match's cut-offs on any host, and the status of its result. It fails if one may be missing.
+    pub(crate) async fn endings(
+        &self,
+        cell: &impl Cell,
+        id: MatchId,
+        spared: &[NodeId],
+    ) -> Result<Vec<Name>> {
+        let Listed { names, silent, .. } = self.list_cut_offs(cell, id).await;
+        ensure!(are_dispensable(cell, &silent, spared).await, "a part of it is out of reach");
+        Ok(names)
     }
 
     /// Asks each host that has just answered another call. Any other would take a second to fail again.
@@ -103,4 +134,8 @@ impl Archive {
         }
         listed
     }
+}
+
+async fn are_dispensable(cell: &impl Cell, silent: &[NodeId], spared: &[NodeId]) -> bool {
+    silent.iter().all(|host| spared.contains(host)) || are_lost(cell, silent).await
 }

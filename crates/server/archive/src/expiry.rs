@@ -4,6 +4,8 @@
 //! slow one dates a new object in the past. So both use the median of the machines' clocks. Where
 //! there are two medians, each takes the one that keeps the object longer.
 
+mod sweep;
+
 use crate::layout::{FEED, INDEX, REPLAYS};
 use crate::{Archive, Cell, Name, Result};
 use anyhow::Context;
@@ -98,9 +100,15 @@ impl Archive {
     }
 
     /// Whether the next sweep will delete the object. If so, repair must not bring it back.
-    pub(crate) fn is_expired(&self, cell: &impl Cell, name: Name, archived_unix_s: u64) -> bool {
+    pub(crate) async fn is_expired(
+        &self,
+        cell: &impl Cell,
+        name: Name,
+        archived_unix_s: u64,
+    ) -> bool {
         let section = if matches!(name.as_written(), Name::Batch { .. }) { FEED } else { REPLAYS };
         self.cutoff(cell, section).is_ok_and(|cutoff| archived_unix_s < cutoff)
+            && !self.may_accompany_match(cell, name).await
     }
 
     /// Whether a batch that cannot be found may have been swept. The cell's time may have been behind
@@ -148,7 +156,7 @@ impl Archive {
                 };
                 let mut deleted = anyhow::Ok(0);
                 for owner in self.cells(cell) {
-                    let more = self.store.expire(section, owner, cutoff).await;
+                    let more = self.sweep(cell, section, owner, cutoff).await;
                     let failures = u64::from(more.is_err());
                     metrics::counter!("ironfield_archive_expiry_failures_total")
                         .increment(failures);

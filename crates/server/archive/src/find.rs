@@ -21,34 +21,64 @@ impl Archive {
     }
 
     /// Finds an undamaged copy of an object, looking on this host first. Of the other hosts, only
-    /// the first that has one sends it. The object is absent only if every host says so.
+    /// the first that has one sends it. The object is absent only if every host that is not lost says so.
     ///
     /// A folder that comes back after its loss was accepted is not read until it would be missed again.
     pub async fn find(&self, cell: &impl Cell, name: Name) -> Lookup<Blob> {
-        let mut outcome = match self.get_own(cell, name).await {
-            Ok(Lookup::Found(blob)) => return Lookup::Found(blob),
-            Ok(Lookup::Absent) if !self.may_have_left_bucket(cell).await => Lookup::Absent,
-            Ok(_) | Err(_) => Lookup::Unreadable,
+        self.find_without(cell, name, &[]).await.unwrap_or(Lookup::Unreadable)
+    }
+
+    /// The same, but it is also absent if the hosts that answer lack it, and have every object that is safe.
+    pub async fn find_safe(&self, cell: &impl Cell, name: Name) -> Lookup<Blob> {
+        let spared = self.spared(cell).await;
+        self.find_without(cell, name, &spared).await.unwrap_or(Lookup::Unreadable)
+    }
+
+    /// The hosts whose last call failed, if the others have every object that is safe. Ask before looking.
+    pub(crate) async fn spared(&self, cell: &impl Cell) -> Vec<NodeId> {
+        let suspects = Vec::from_iter(self.other_keepers(cell, |it| it.is_suspect));
+        if suspects.is_empty() || cell.can_spare(&suspects).await { suspects } else { Vec::new() }
+    }
+
+    /// Does what [`find`](Self::find) does, without the `spared` hosts. It fails only if a bucket does, and the
+    /// caller must then ask that no more: a request has no time to wait out its silence twice.
+    pub(crate) async fn find_without(
+        &self,
+        cell: &impl Cell,
+        name: Name,
+        spared: &[NodeId],
+    ) -> Result<Lookup<Blob>> {
+        let mut is_absent = match self.get_own(cell, name).await {
+            Ok(Lookup::Found(blob)) => return Ok(Lookup::Found(blob)),
+            Ok(Lookup::Absent) => !self.may_have_left_bucket(cell).await,
+            Err(error) if !self.store.is_folder() => return Err(error),
+            Ok(Lookup::Unreadable) | Err(_) => false,
         };
         let ask = |host| async move { (host, cell.checksum_of(host, name).await) };
-        let others = Vec::from_iter(self.other_keepers(cell, |_| true));
-        let mut answers: FuturesUnordered<_> = others.iter().copied().map(ask).collect();
+        let others = Vec::from_iter(self.other_keepers(cell, |it| !spared.contains(&it.id)));
+        let mut answers: FuturesUnordered<_> = others.into_iter().map(ask).collect();
+        let (mut heard, mut silent) = (Vec::new(), Vec::new());
         while let Some((host, answer)) = answers.next().await {
-            if let Ok(Lookup::Absent) = answer {
-                continue;
-            }
             if let Ok(Lookup::Found(_)) = answer
                 && self.identity.has_saved_folder_of(host)
                 && let Some(blob) = fetch(cell, host, name, false).await
             {
-                return Lookup::Found(blob);
+                return Ok(Lookup::Found(blob));
             }
-            outcome = Lookup::Unreadable;
+            match answer {
+                Ok(Lookup::Absent) => heard.push(host),
+                Ok(_) => is_absent = false,
+                Err(_) => silent.push(host),
+            }
         }
-        match outcome {
-            Lookup::Absent if !self.has_asked_all(cell, &others).await => Lookup::Unreadable,
-            outcome => outcome,
-        }
+        let is_absent = is_absent
+            && are_lost(cell, &silent).await
+            && match spared {
+                [] => self.has_asked_all(cell, &heard).await,
+                // Any host that was left out has been weighed with those.
+                _ => self.are_disks_checked(cell, &heard).await,
+            };
+        Ok(if is_absent { Lookup::Absent } else { Lookup::Unreadable })
     }
 
     /// Whether an object that neither this host nor `others` has is nowhere.
@@ -89,6 +119,15 @@ impl Archive {
         let keepers = if self.store.is_folder() { cell.keepers() } else { Vec::new() };
         let others = keepers.into_iter().filter(is_wanted).map(|keeper| keeper.id);
         others.filter(move |&id| id != cell.me())
+    }
+}
+
+/// Whether the folders of these silent hosts count as empty.
+pub(crate) async fn are_lost(cell: &impl Cell, silent: &[NodeId]) -> bool {
+    // Only the replica thread knows who is lost, so it is asked only if that matters.
+    silent.is_empty() || {
+        let lost = cell.lost().await;
+        silent.iter().all(|host| lost.contains(host))
     }
 }
 

@@ -15,6 +15,10 @@ use std::sync::{Mutex, MutexGuard};
 pub struct Gaps(Mutex<BTreeMap<Name, Option<u64>>>);
 
 impl Gaps {
+    pub fn clear(&self) {
+        self.all().clear();
+    }
+
     fn all(&self) -> MutexGuard<'_, BTreeMap<Name, Option<u64>>> {
         self.0.lock().expect("no holder panics")
     }
@@ -29,10 +33,17 @@ impl Archive {
         name: Name,
         stored_unix_s: Option<u64>,
     ) -> Result<Option<Batch>> {
-        let batch = match (self.find(cell, name).await, stored_unix_s) {
+        let has_expired = stored_unix_s.is_some_and(|date| self.has_batch_expired(date));
+        let found = match has_expired {
+            true => self.find_safe(cell, name).await,
+            false => self.find(cell, name).await,
+        };
+        let batch = match (found, stored_unix_s) {
             (Lookup::Found(json), _) => Some(read_json(json).await?),
-            (Lookup::Unreadable, _) => bail!("part of the feed is out of reach or damaged"),
             (Lookup::Absent, Some(date)) if self.has_batch_expired(date) => None,
+            // A silent host may have swept it too. A date of 0 says only that it need not exist.
+            (Lookup::Unreadable, Some(1..)) if has_expired && self.store.is_folder() => None,
+            (Lookup::Unreadable, _) => bail!("part of the feed is out of reach or damaged"),
             (Lookup::Absent, date) => {
                 self.gaps.all().insert(name, date);
                 bail!("part of the feed is missing; `ironfield admin health` says what to do")

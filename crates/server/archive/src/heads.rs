@@ -2,6 +2,7 @@
 
 use crate::store::Standing;
 use crate::{Archive, Cell, Result};
+use anyhow::ensure;
 use futures_util::future::join_all;
 use ironfield_core_archive::{
     FinishedStreams, Head, Heads, HeadsReport, PAGE_EVENTS, Positions, Reliable, Stream, Unread,
@@ -24,18 +25,24 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_WITH_SUSPECT: Duration = Duration::from_millis(100);
 
+const HAS_MOVED: &str = "the archive has just moved";
+
 /// Every stream, with its next few batches. Those are `None` if they have yet to be listed.
 pub type Backlog = BTreeMap<Stream, Option<Unread>>;
 
 /// What this host knows of the feed.
 pub struct Knowledge {
-    pub writing: Stream,
     state: Mutex<State>,
     news: watch::Sender<()>,
 }
 
 #[derive(Default)]
 struct State {
+    /// How often the archive had moved when this host last found it right.
+    moves: u64,
+    /// The stream that this host is to write, and the one in which it began its last batch.
+    stream: u64,
+    writing: u64,
     heads: Heads,
     finished: FinishedStreams,
     /// The streams that the last look at the whole feed found. Some services list a stream that is empty.
@@ -58,9 +65,29 @@ struct Situation {
 }
 
 impl Knowledge {
-    pub fn new(cell: CellId) -> Knowledge {
-        let (state, news) = Default::default();
-        Knowledge { writing: (crate::random(), cell), state, news }
+    pub fn new(moves: u64) -> Knowledge {
+        let stream = crate::random();
+        let state = State { moves, stream, writing: stream, ..State::default() };
+        Knowledge { state: Mutex::new(state), news: Default::default() }
+    }
+
+    /// Forgets all and draws a new stream if the archive has moved, and returns whether it has.
+    pub fn follow_move(&self, moves: u64) -> bool {
+        let mut state = self.state();
+        let has_moved = moves != state.moves;
+        if has_moved {
+            let (stream, writing, doubts) = (crate::random(), state.writing, state.doubts + 1);
+            *state = State { moves, stream, writing, doubts, ..State::default() };
+        }
+        has_moved
+    }
+
+    pub fn stream(&self) -> u64 {
+        self.state().stream
+    }
+
+    pub fn note_writing(&self, stream: u64) {
+        self.state().writing = stream;
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -87,9 +114,18 @@ impl Archive {
     /// Takes a host's word that it has stored a batch.
     pub fn hear_head(&self, stream: u64, head: Head) {
         if !self.store.is_folder() {
-            self.feed.state().heads.merge([((stream, self.store.cell), head)]);
+            self.merge_heads(&mut self.feed.state(), [((stream, self.store.cell), head)]);
         }
         self.feed.news.send_replace(());
+    }
+
+    fn merge_heads(&self, state: &mut State, heads: impl IntoIterator<Item = (Stream, Head)>) {
+        let knew_none = state.heads.0.is_empty();
+        state.heads.merge(heads);
+        if knew_none && !state.heads.0.is_empty() {
+            // Once the mark has been seen after a batch, it can be put back.
+            self.identity.wake.notify_one();
+        }
     }
 
     /// It changes whenever this host hears of a batch.
@@ -99,10 +135,14 @@ impl Archive {
 
     /// What to tell a host whose own heads have this digest.
     pub fn report_heads(&self, cell: &impl Cell, theirs: Digest) -> HeadsReport {
-        let (heads, checked_at) = (self.unexpired_heads(), self.feed.state().checked_at);
+        let State { moves, writing, checked_at, .. } = *self.feed.state();
+        let heads = self.unexpired_heads();
+        // The asker may have heard of a move that this host has yet to follow.
+        let are_stale = *self.store.standing() == Standing::Doubted;
+        let are_stale = are_stale || moves != self.identity.moves();
         HeadsReport {
-            heads: if heads.digest() == theirs { Heads::default() } else { heads },
-            writing: self.feed.writing,
+            heads: if are_stale || heads.digest() == theirs { Heads::default() } else { heads },
+            writing: (writing, self.store.cell),
             // A host of format 1 tells nobody what it writes.
             has_looked: cell.format() >= Format(2) && self.has_looked_in(&self.situation(cell)),
             has_checked_lately: checked_at.is_some_and(|at| at.elapsed() < CHECK_EVERY),
@@ -124,7 +164,7 @@ impl Archive {
         cursor: &Positions,
     ) -> Result<Backlog> {
         self.store.reach_own()?;
-        let (reliable, reports) = self.gather_heads(cell).await;
+        let (reliable, reports) = self.gather_heads(cell).await?;
         let untold = self.untold_streams(cell, cells, &reliable, &reports).await?;
         self.backlog(cells, cursor, reliable, untold).await
     }
@@ -177,7 +217,11 @@ impl Archive {
     }
 
     /// Takes in the heads that the other hosts know.
-    async fn gather_heads(&self, cell: &impl Cell) -> (Reliable, BTreeMap<NodeId, HeadsReport>) {
+    async fn gather_heads(
+        &self,
+        cell: &impl Cell,
+    ) -> Result<(Reliable, BTreeMap<NodeId, HeadsReport>)> {
+        let moves = self.feed.state().moves;
         let (before, keepers) = (self.feed.state().heads.clone(), cell.keepers());
         let digest = self.unexpired_heads().digest();
         let ask = async |host: &crate::Keeper| {
@@ -191,9 +235,11 @@ impl Archive {
         let may_rely = own.has_looked && unlisted.is_empty();
         reports.insert(cell.me(), own);
         let mut state = self.feed.state();
-        reports.values_mut().for_each(|it| state.heads.merge(std::mem::take(&mut it.heads.0)));
+        ensure!(state.moves == moves, HAS_MOVED);
+        let heads = reports.values_mut().flat_map(|it| std::mem::take(&mut it.heads.0));
+        self.merge_heads(&mut state, heads);
         let reliable = may_rely.then(|| state.finished.weigh(keepers, &before, &reports));
-        (reliable.unwrap_or(Reliable::Only(BTreeSet::new())), reports)
+        Ok((reliable.unwrap_or(Reliable::Only(BTreeSet::new())), reports))
     }
 
     /// The streams in the bucket that have no head here. It looks only if there is reason to, or it is time.
@@ -214,6 +260,9 @@ impl Archive {
         }
         self.feed.state().checked_at = Some(Instant::now());
         let mut streams = self.store.list_streams(own).await?;
+        // Unless the hosts know of every batch, this listing decides where the feed ends.
+        let is_sound = *reliable == Reliable::All || self.store.is_in_place().await?;
+        ensure!(is_sound, "the archive is not in its place");
         let mut state = self.feed.state();
         streams.retain(|it| !state.heads.0.contains_key(it) && !state.found.contains(it));
         streams.retain(|stream| reports.values().all(|it| it.writing != *stream));
@@ -260,13 +309,15 @@ impl Archive {
 
     /// Lists the end of every stream.
     async fn look_at_feed(&self, cell: &impl Cell) -> Result<()> {
+        let moves = self.feed.state().moves;
         let streams = self.store.streams_of(&self.cells(cell)).await?;
         let heads = self.store.heads_of(&streams).await?;
         let mut gone = self.feed.state().heads.0.clone();
         gone.retain(|it, head| !heads.0.contains_key(it) && self.has_batch_expired(head.unix_s));
         let mut state = self.feed.state();
+        ensure!(state.moves == moves, HAS_MOVED);
         state.heads.0.retain(|stream, head| gone.get(stream) != Some(head));
-        state.heads.merge(heads.0);
+        self.merge_heads(&mut state, heads.0);
         state.found = streams;
         self.feed.news.send_replace(());
         Ok(())

@@ -24,7 +24,7 @@ mod zones;
 pub use acceptance::OldDisk;
 pub use backups::Comparers;
 pub use news::News;
-pub use roster::{Stage, Versions};
+pub use roster::{Roster, Stage, Versions};
 pub use verdict::Whereabouts;
 
 use crate::folder::Folder;
@@ -37,7 +37,7 @@ use failures::Failures;
 use futures_util::future::join_all;
 use ironfield_protocol::NodeId;
 use restores::Restore;
-use roster::{History, Roster};
+use roster::History;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -122,8 +122,8 @@ struct State {
     failures: Failures,
     /// Whether this process has looked in the archive for an earlier founding of its cell.
     has_checked_founding: bool,
-    /// Whether the bucket's record of the present one may have been deleted since.
-    has_lost_founding: bool,
+    /// Whether the store may have no record of the present one.
+    owes_founding: bool,
     renewal: renewal::Renewal,
     absence: Absence,
     /// Whether the folder has the cell's mark, and counts as having none since it is not the last that was written to.
@@ -200,7 +200,7 @@ impl Identity {
             failures: Failures::default(),
             is_earlier_copy: false,
             has_checked_founding: false,
-            has_lost_founding: false,
+            owes_founding: true,
             renewal: Default::default(),
             absence: Absence::default(),
             empty_at: None,
@@ -312,6 +312,11 @@ impl Archive {
         self.store.is_folder() && self.identity.state().roster.may_have_last_copies(host)
     }
 
+    /// What is known of the hosts' folders at this moment.
+    pub fn roster(&self) -> Roster {
+        self.identity.state().roster.clone()
+    }
+
     /// Where this host keeps the archive.
     pub async fn whereabouts(
         &self,
@@ -357,8 +362,9 @@ impl Archive {
         } else if is_new_here && !*has_met_used_folder {
             *comparers = Comparers::All;
         }
-        if let Some(volume) = volume {
-            absence.note(volume, mark.as_deref() == Some(FOLDERS));
+        if volume.is_some_and(|it| absence.note(it, mark.as_deref() == Some(FOLDERS))) {
+            // Copies may have gone under the mount point, in an absence too short for the canary.
+            self.monitor.renew_epoch();
         }
         if id.is_some() && id != own.folder {
             // It was another folder that has been filled, and the canary may not have shown that yet.
@@ -452,7 +458,7 @@ impl Archive {
             .values()
             .for_each(|it| self.identity.note_feed_expired_before(it.feed_expired_before));
         self.check_founding(cell, &hosts).await;
-        self.restore_founding(cell).await;
+        self.record_founding(cell).await;
         let empty_folder = if is_empty { self.folder_that_stays_empty(cell).await } else { None };
         let is_readable = self.identity.state().own.mark != Lookup::Unreadable;
         let is_unwritable =
@@ -474,10 +480,10 @@ impl Archive {
             state.own.may_have_last_copies = state.roster.may_have_last_copies(cell.me());
             state.own.is_beside_lost_host =
                 members.iter().any(|it| it.id != cell.me() && lost.contains(&it.id));
-            state.own.is_beside_old_disk =
-                hosts.values().any(|it| it.comparers.is_old() && !it.comparers.include(cell.me()));
+            let doubted = backups::doubted_by(cell.me(), &members, &hosts);
+            state.own.is_beside_old_disk = !doubted.is_empty();
             state.own.checkers = state.checkers();
-            self.review_covers(&mut state, &members, &hosts);
+            self.review_covers(&mut state, &members, &hosts, &doubted);
             hosts.insert(cell.me(), state.own.clone());
             state.retentions.extend(hosts.iter().map(|(&host, it)| (host, it.retention)));
             let all: Vec<_> = hosts.values().collect();
@@ -493,6 +499,12 @@ impl Archive {
             if !state.is_record_confirmed(cell.me(), &members, &hosts) && verdict == Verdict::Right
             {
                 verdict = Verdict::Unconfirmed;
+            }
+            // A move accepts whatever the archive lacks, so the host forgets what a restart would have it forget.
+            let moves = state.own.record.as_ref().map_or(0, |record| record.moves);
+            if verdict == Verdict::Right && self.feed.follow_move(moves) {
+                self.gaps.clear();
+                (state.renewal, state.owes_founding) = (Default::default(), true);
             }
             state.own.awaits_order = verdict == Verdict::Restored;
             self.heed(&mut state, &verdict, &all);
@@ -540,13 +552,27 @@ impl Archive {
         };
         let Some(founding) = cell.founding().filter(|_| is_due) else { return };
         let check = async {
-            if self.store.record_founding(founding).await? {
+            if self.store.foundings().await?.iter().any(|&other| other != founding) {
                 cell.note_refounding(founding).await?;
             }
             anyhow::Ok(())
         };
         let is_done = self.attempt(check).await.is_some();
         self.identity.state().has_checked_founding = is_done;
+    }
+
+    /// A full archive can still be read, so a failure only has this tried again in the next round.
+    async fn record_founding(&self, cell: &impl Cell) {
+        let is_due = {
+            let State { own, owes_founding, has_checked_founding, .. } = &*self.identity.state();
+            let mark = own.record.as_ref().map(|record| Lookup::Found(record.mark.clone()));
+            *owes_founding && *has_checked_founding && mark.as_ref() == Some(&own.mark)
+        };
+        if let Some(founding) = cell.founding().filter(|_| is_due)
+            && self.attempt(self.store.record_founding(founding)).await.is_some()
+        {
+            self.identity.state().owes_founding = false;
+        }
     }
 
     /// Whether the folder has been filled. What a lost folder had may now be only on a silent host, even
@@ -617,7 +643,7 @@ impl Archive {
                 return;
             }
             Verdict::Wiped => {
-                let problem = "has lost its archive folder, beside another host's loss or soon after a move. \
+                let problem = "has lost its archive folder, beside another host's loss or reboot, or soon after a move. \
                                The only copies of some matches may be gone. Bring a disk back, or run \
                                `ironfield admin accept-archive`";
                 (*standing, state.problem) =

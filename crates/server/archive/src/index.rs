@@ -4,11 +4,11 @@
 //! so whatever is lost of it is made again. Each folder has an index of its own. A bucket's is kept by one host at a
 //! time, and two that overlap only replace each other's manifests, each of which is true by itself.
 
+mod comparison;
 mod upkeep;
 
-use crate::store::Standing;
-use crate::{Archive, Cell, Positions, Result, blocking};
-use anyhow::{Context, ensure};
+use crate::{Archive, Cell, Name, Positions, Result, blocking, layout};
+use anyhow::{bail, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use ironfield_core_search::{Filter, Findings, IndexFile, Tail, scan};
@@ -29,12 +29,6 @@ const FILES_AT_ONCE: usize = 32;
 /// How much of a bucket's index is kept in memory. A folder's is left to the kernel.
 const CACHE_BYTES_MAX: usize = 256 << 20;
 
-/// A match's date is before the time from which its retention counts, but seldom by more than this.
-const ARCHIVED_WITHIN_S: u64 = 24 * 3600;
-
-/// A file that goes missing at this age is taken to have expired by a lifecycle rule, after all its matches.
-const MAY_EXPIRE_AFTER_S: u64 = 14 * 24 * 3600;
-
 #[derive(Default)]
 pub struct Index {
     state: Mutex<State>,
@@ -52,6 +46,8 @@ struct State {
     is_whole: bool,
     /// Whether it must be compared with the store.
     is_doubted: bool,
+    /// A status that the last comparison could not read.
+    damaged: Option<Name>,
     /// What the folder has taken since the last update.
     arrivals: Tail,
     searches: u64,
@@ -71,9 +67,10 @@ struct Manifest {
 }
 
 impl State {
-    fn forget(&mut self, file: IndexFile) {
-        self.manifest.files.remove(&file);
+    /// Returns whether the manifest still listed it.
+    fn forget(&mut self, file: IndexFile) -> bool {
         self.cache.remove(&file);
+        self.manifest.files.remove(&file)
     }
 }
 
@@ -95,7 +92,7 @@ impl Archive {
     pub async fn search(
         &self,
         cell: &impl Cell,
-        mut filter: Filter,
+        filter: Filter,
         limit: usize,
     ) -> Result<(Findings, bool)> {
         self.store.reach_own()?;
@@ -104,9 +101,11 @@ impl Archive {
             self.store.is_folder() || self.identity.problem().is_none(),
             "this host cannot use it"
         );
-        let mut is_whole = self.await_update().await;
-        filter.from_unix_s = filter.from_unix_s.max(self.indexed_from(cell));
-        let Manifest { files, tail, .. } = self.index.state().manifest.clone();
+        let is_updated = self.await_update().await;
+        let (Manifest { files, tail, .. }, mut is_whole) = {
+            let state = self.index.state();
+            (state.manifest.clone(), is_updated && state.is_whole && !state.is_doubted)
+        };
         let (filter, deadline) = (&filter, Instant::now() + SCAN_TIME);
         let scan = async |file: Bytes| {
             let (filter, _alone) = (filter.clone(), self.index.scanning.lock().await);
@@ -132,11 +131,11 @@ impl Archive {
             }
             width = FILES_AT_ONCE.min(width * 4);
         }
-        is_whole &= matches!(*self.store.standing(), Standing::Confirmed(_));
+        is_whole &= self.store.is_confirmed();
         Ok((found, is_whole && !self.may_have_left_bucket(cell).await))
     }
 
-    /// Has the index brought up to date, and returns whether it is now whole.
+    /// Has the index brought up to date, and returns whether that was done in time.
     async fn await_update(&self) -> bool {
         let search = {
             let searches = &mut self.index.state().searches;
@@ -145,32 +144,31 @@ impl Archive {
         };
         self.index.wake.notify_one();
         let mut served = self.index.served.subscribe();
-        let is_served = timeout(UPDATE_TIME, served.wait_for(|&it| it >= search)).await.is_ok();
-        is_served && self.index.state().is_whole
+        timeout(UPDATE_TIME, served.wait_for(|&it| it >= search)).await.is_ok()
     }
 
-    /// Matches with earlier dates have expired.
-    fn indexed_from(&self, cell: &impl Cell) -> u64 {
-        self.cutoff(cell, crate::layout::INDEX).unwrap_or(0).saturating_sub(ARCHIVED_WITHIN_S)
+    /// The end of a sentence that begins "Host 1", while a bucket's index lacks a match that only an operator can give it.
+    pub(crate) fn index_problem(&self) -> Option<String> {
+        let damaged = self.index.state().damaged.filter(|_| !self.store.is_folder())?;
+        Some(format!(
+            "cannot index {}, which is damaged, so searches are incomplete. Restore that object, or delete it",
+            layout::path(self.store.cell, damaged)
+        ))
     }
 
-    /// Reads a file's entries. If it is gone, the manifest drops it.
+    /// Reads a file's entries. If it is gone, only a comparison can tell whether its matches are.
     async fn index_file(&self, file: IndexFile) -> Result<Bytes> {
         if let Some(cached) = self.index.state().cache.get(&file) {
             return Ok(cached.clone());
         }
         let read = self.store.read_index_file(&file.number.to_string()).await?;
-        let may_have_expired = file.written_unix_s + MAY_EXPIRE_AFTER_S < self.latest_unix_s();
         let mut state = self.index.state();
         let Some(entries) = read else {
-            state.forget(file);
-            let is_lost = self.store.is_folder() || !may_have_expired;
-            (state.is_doubted, state.is_whole) =
-                (state.is_doubted || is_lost, state.is_whole && !is_lost);
-            self.index.wake.notify_one();
-            return (!is_lost)
-                .then(Bytes::new)
-                .context("a file of the index is missing or damaged");
+            if state.forget(file) {
+                (state.is_doubted, state.is_whole) = (true, false);
+                self.index.wake.notify_one();
+            }
+            bail!("a file of the index is missing or damaged");
         };
         if !self.store.is_folder() {
             state.cache.insert(file, entries.clone());

@@ -56,7 +56,7 @@ impl Archive {
 
     pub(crate) async fn keep_ingesting(&self, cell: &impl Cell) {
         let mut submissions = self.ingest.receiver.lock().await;
-        let mut core = Archiver::new(cell.me(), self.store.storage(), self.feed.writing.0);
+        let mut core = Archiver::new(cell.me(), self.store.storage(), self.feed.stream());
         let mut tellings = FuturesUnordered::new();
         let (mut writes, mut replies) = (FuturesUnordered::new(), BTreeMap::new());
         let mut last_failure = String::from("there is no other machine to keep a copy");
@@ -64,6 +64,7 @@ impl Archive {
             tokio::select! {
                 Some((request, reply)) = submissions.recv() => {
                     core.set_keepers(cell.keepers());
+                    core.set_stream(self.feed.stream());
                     let id = match request {
                         Request::Archive(ended) => core.archive(*ended),
                         Request::AnnounceDivergences(all) => core.announce_divergences(&all),
@@ -87,6 +88,7 @@ impl Archive {
                     }
                 }
             }
+            self.feed.note_writing(core.stream());
             while let Some(effect) = core.poll() {
                 match effect {
                     Effect::Write { write, name, content } => writes.push(async move {

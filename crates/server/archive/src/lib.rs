@@ -59,7 +59,7 @@ pub use cell::Cell;
 pub use checksum::{Checksum, read_json};
 pub use cut_offs::Part;
 pub use heads::Backlog;
-pub use identity::{Comparers, Home, Inquiry, News, OldDisk, Versions, Whereabouts};
+pub use identity::{Comparers, Home, Inquiry, News, OldDisk, Roster, Versions, Whereabouts};
 pub use index::indexers;
 pub use inventory::{Difference, Summary};
 pub use ironfield_core_archive::{
@@ -98,7 +98,7 @@ impl Archive {
         store.settle_in(&home);
         let identity = identity::Identity::new(&store, home, retention);
         let (index, gaps, bookmarks, ingest, monitor, clock, obstacle) = Default::default();
-        let feed = heads::Knowledge::new(store.cell);
+        let feed = heads::Knowledge::new(identity.moves());
         let small_reads = tokio::sync::Semaphore::new(ironfield_core_archive::FETCHES_MAX);
         Archive {
             store,

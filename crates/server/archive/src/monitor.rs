@@ -59,7 +59,7 @@ pub struct ProbeAnswer {
     epoch: Epoch,
     /// The asker's epoch, as it was when this host last found all of its own objects safe.
     checked_against: Option<Epoch>,
-    /// Whether that check was of the folder that it has now, and this is the cell's and not one being filled.
+    /// Whether that check was of the folder that it has now, and it may vouch for the asker's.
     is_whole: bool,
     unix_s: u64,
     /// Whether its folder has no room for repairs.
@@ -297,7 +297,9 @@ impl Monitor {
 impl Archive {
     /// Why it may not be safe to take a host away, as the end of a sentence that begins "Host 1".
     pub fn problem(&self, cell: &impl Cell) -> Option<String> {
-        self.problem_with_copies(cell).or_else(|| self.read_back_problem())
+        self.problem_with_copies(cell)
+            .or_else(|| self.read_back_problem())
+            .or_else(|| self.index_problem())
     }
 
     fn problem_with_copies(&self, cell: &impl Cell) -> Option<String> {
@@ -328,7 +330,7 @@ impl Archive {
                     "waits for host {id} to check its copies after a loss or a move{way_out}"
                 ))
             });
-            return problem.or_else(|| self.cover_problem(cell));
+            return problem.or_else(|| self.cover_problem(cell)).or_else(|| self.record_problem());
         };
         let (count, path) = (damaged.len(), crate::layout::path(self.store.cell, first));
         Some(format!("has damaged files in its archive, not yet replaced: {count}, such as {path}"))
@@ -352,7 +354,7 @@ impl Archive {
     }
 
     pub fn answer_probe(&self, probe: Probe) -> ProbeAnswer {
-        let is_confirmed = matches!(*self.store.standing(), Standing::Confirmed(_));
+        let may_vouch = self.may_vouch_for(probe.from);
         let lacks_folder = self.store.is_folder() && self.identity.lacks_folder_of(probe.from);
         let mut state = self.monitor.state();
         let known = state.peers.get(&probe.from);
@@ -364,12 +366,27 @@ impl Archive {
         ProbeAnswer {
             epoch: state.epoch,
             checked_against,
-            is_whole: is_confirmed && state.checked.values().any(|it| it.0 == state.epoch),
+            is_whole: may_vouch && state.checked.values().any(|it| it.0 == state.epoch),
             unix_s: ironfield_server_net::clock::own_unix().as_secs(),
             is_full: state.is_full,
             lacks_folder,
             reliance: state.reliance(),
         }
+    }
+
+    /// Whether `host` may take this one's check as proof that it has lost nothing which the two shared.
+    fn may_vouch_for(&self, host: NodeId) -> bool {
+        let (present, shares_machine) = {
+            let state = self.monitor.state();
+            let machine = |id| state.peers.get(&id).map(|it| &it.keeper.machine);
+            (
+                Vec::from_iter(state.checked.keys().copied()),
+                machine(host) == machine(self.store.host),
+            )
+        };
+        self.store.is_confirmed()
+            && self.is_disk_checked_by(present)
+            && (shares_machine || !self.awaits_copies_from(host))
     }
 
     /// Has repair add the copies that a new object lacks.
@@ -416,7 +433,11 @@ impl Archive {
                 && self.monitor.state().is_copied(stage)
                 && self.store.is_in_place().await.unwrap_or(false)
             {
-                self.identity.note_copied(cell.me(), stage);
+                // That proves nothing while a host could still show the disk to be a backup.
+                let (lost, hosts) = (cell.lost().await, keepers.iter().map(|it| it.id));
+                if self.is_disk_checked_by(hosts.filter(|it| !lost.contains(it))) {
+                    self.identity.note_copied(cell.me(), stage);
+                }
             }
             let checked = Some(self.monitor.state())
                 .filter(|it| it.is_copied(stage))
@@ -510,6 +531,11 @@ impl Archive {
             if state.short.get(&partition).copied() == noted {
                 state.short.remove(&partition);
             }
+        }
+        if self.store.is_confirmed() && !self.store.is_in_place().await? {
+            // It may be another folder that was checked.
+            self.identity.wake.notify_one();
+            return Ok(());
         }
         let mut state = self.monitor.state();
         (state.checked, state.checked_at) = (view, stage);

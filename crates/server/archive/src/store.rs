@@ -3,11 +3,14 @@
 mod feed;
 mod foundings;
 mod index;
+mod marks;
 mod sweep;
 mod tokens;
 mod writes;
 
 pub use feed::NextBatches;
+pub(crate) use marks::{BucketMark, Watch};
+pub(crate) use sweep::Files;
 
 use crate::bucket::Bucket;
 use crate::folder::Folder;
@@ -165,53 +168,8 @@ impl Store {
         self.standing.lock().expect("no holder panics")
     }
 
-    pub(crate) async fn read_mark(&self) -> Result<Option<String>> {
-        Ok(match self.reach()? {
-            Place::Folder(..) => self.in_folder(Folder::read_mark).await?.map(String::from),
-            Place::Bucket(_) => self.read_dated_mark().await?.map(|(mark, _)| mark),
-        })
-    }
-
-    /// A bucket's mark, and when that was written.
-    pub(crate) async fn read_dated_mark(&self) -> Result<Option<(String, u64)>> {
-        let found = match self.bucket()?.objects.get(&layout::mark_path(self.cell).into()).await {
-            Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            found => found?,
-        };
-        let unix_s = found.meta.last_modified.timestamp() as u64;
-        Ok(Some((String::from_utf8_lossy(&found.bytes().await?).into(), unix_s)))
-    }
-
-    /// Writes a bucket's foundings and its mark again, as they are.
-    pub(crate) async fn renew_mark(&self, mark: String) -> Result<()> {
-        let (objects, foundings) = (&self.bucket()?.objects, layout::foundings_path(self.cell));
-        for founding in self.list_numbers(foundings.clone(), "").await? {
-            objects.put(&format!("{foundings}/{founding}").into(), "".into()).await?;
-        }
-        objects.put(&layout::mark_path(self.cell).into(), mark.into()).await?;
-        Ok(())
-    }
-
-    /// Marks the store. A bucket that has a mark keeps it, and a folder's mark has no text.
-    pub(crate) async fn write_mark(&self, text: String) -> Result<()> {
-        self.reach()?;
-        match &self.place {
-            Place::Folder(..) => self.in_folder(Folder::mark).await,
-            Place::Bucket(bucket) => {
-                bucket.create(&layout::mark_path(self.cell).into(), Blob::Memory(text.into())).await
-            }
-        }
-    }
-
-    /// Whether this is the cell's archive at this moment. A volume that has been unmounted, or a proxy
-    /// with no bucket behind it, finds no object and so no mark either.
-    pub(crate) async fn is_in_place(&self) -> Result<bool> {
-        let standing = self.standing().clone();
-        Ok(match standing {
-            Standing::Alone => true,
-            Standing::Confirmed(mark) => self.read_mark().await? == Some(mark),
-            Standing::Filling { .. } | Standing::Doubted => false,
-        })
+    pub(crate) fn is_confirmed(&self) -> bool {
+        matches!(*self.standing(), Standing::Confirmed(_))
     }
 
     pub(crate) async fn in_folder<T: Send + 'static>(

@@ -26,9 +26,15 @@ async fn answer(mut socket: TcpStream) -> std::io::Result<()> {
         let length =
             request.lines().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
         socket.read_exact(&mut vec![0; length.unwrap_or(0)]).await?;
-        let (status, seconds) = if request.contains(".replay") { (200, 100) } else { (412, 0) };
+        let line = request.lines().next().unwrap();
+        let (status, seconds, body) = match () {
+            () if line.contains(".replay") => (200, 100, ""),
+            () if line.contains("?uploads") => (200, 0, "<Result><UploadId>1</UploadId></Result>"),
+            () if line.contains("partNumber") => (200, 0, ""),
+            () => (412, 0, ""),
+        };
         sleep(Duration::from_secs(seconds)).await;
-        let head = format!("HTTP/1.1 {status} -\r\netag: 1\r\nconnection: close\r\n\r\n");
+        let head = format!("HTTP/1.1 {status} -\r\netag: 1\r\nconnection: close\r\n\r\n{body}");
         return socket.write_all(head.as_bytes()).await;
     }
     let (body, pause) = if request.contains(".replay") {

@@ -265,6 +265,12 @@ fn print(cluster: &Cluster) {
             "\nThis cell is only a trial: all of its hosts are on one machine, and would be lost with it."
         );
     }
+    if cluster.untraced_loss {
+        println!(
+            "\nA group may be gone without a trace, so searches name this cell as incomplete. Once no \
+             lost disk will come back, run `ironfield admin accept-damage --untraced`."
+        );
+    }
     let has_zones = !zones::survivable(nodes.iter().map(|node| &node.info)).is_empty();
     match problems.is_empty() {
         true if has_zones => {

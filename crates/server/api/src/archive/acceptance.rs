@@ -102,7 +102,7 @@ impl Node {
         hosts.retain(|&wiped| archive.is_copied_since_move(wiped));
         hosts.push(host);
         archive
-            .write_off(&hosts, &doubted, (u64::from(host.0) << 32) ^ version)
+            .write_off_everywhere(self, &hosts, &doubted, (u64::from(host.0) << 32) ^ version)
             .await
             .map_err(failed)
     }
@@ -119,7 +119,10 @@ impl Node {
         }
         let restored = archive.excuse(&old);
         if !wiped.is_empty() || !restored.is_empty() {
-            archive.write_off(&wiped, &restored, fastrand::u64(..)).await.map_err(failed)?;
+            archive
+                .write_off_everywhere(self, &wiped, &restored, fastrand::u64(..))
+                .await
+                .map_err(failed)?;
         }
         Ok(())
     }

@@ -43,8 +43,11 @@ impl Node {
         match job {
             ArchiveJob::Store { status, replay, receipt } => {
                 let id = status.id;
-                let timeline = self.attach_timeline(id).await.unwrap_or_default();
-                match archive.add_match_with(self, *status, replay, timeline).await {
+                let store = async {
+                    let timeline = self.attach_timeline(id).await?;
+                    archive.add_match_with(self, *status, replay, timeline).await
+                };
+                match store.await {
                     Ok(()) => receipt.stored(),
                     Err(error) => {
                         metrics::counter!("ironfield_archive_failures_total").increment(1);

@@ -1,12 +1,16 @@
 //! The calls that one host's archive makes on another's.
 
 use super::failed;
+use crate::leader::AtLeader;
+use crate::matches::gone;
+use crate::results::Survey;
 use crate::roll_call::KnownHosts;
 use crate::rpc::Rpc;
 use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
 use futures_util::future::try_join_all;
 use ironfield_core_host::Call;
+use ironfield_protocol::api::ProblemCode::{Conflict, NotFound};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, Digest, FoundingId, MatchId, NodeId, NodeInfo};
 use ironfield_server_archive::{
@@ -65,6 +69,22 @@ impl Cell for Node {
 
     async fn lost(&self) -> Vec<NodeId> {
         self.lost_hosts().await.unwrap_or_default()
+    }
+
+    async fn can_spare(&self, hosts: &[NodeId]) -> bool {
+        let Ok(host) = self.host() else { return false };
+        Survey::can_spare(self, hosts, host.archive.roster()).await
+    }
+
+    async fn is_live(&self, id: MatchId) -> anyhow::Result<bool> {
+        if id.cell() != self.info.cell {
+            return Ok(false);
+        }
+        match AtLeader(Call::Inspect(id)).handle(self).await?.map_err(gone) {
+            Ok(_) => Ok(true),
+            Err(error) if matches!(error.code(), NotFound | Conflict) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
     }
 
     fn inherited(&self) -> Vec<CellId> {

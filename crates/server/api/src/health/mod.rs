@@ -120,6 +120,7 @@ impl Rpc for CheckHealth {
         let _slot = node.limits.take(Resource::Survey).await?;
         let evidence = Evidence::gather(node).await;
         let (problems, problem_names) = texts_and_names(evidence.problems());
+        let untraced_loss = evidence.cores().any(|(_, core)| core.untraced != 0);
         Ok(Cluster {
             cell: node.info.cell,
             cells: node.membership.view().cells(),
@@ -127,6 +128,7 @@ impl Rpc for CheckHealth {
             problems,
             problem_names,
             play: Some(play::of(&evidence, node.busy_ratio())),
+            untraced_loss,
             key_digests: node.keys.summary().digests,
             nodes: evidence.reports.into_iter().map(|report| report.status).collect(),
         })

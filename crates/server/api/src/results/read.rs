@@ -12,7 +12,7 @@ use ironfield_protocol::api::{FeedEvent, FeedPage};
 use ironfield_protocol::format::{Format, OptionalSince};
 use ironfield_protocol::{CellId, NodeId, NodeInfo};
 use ironfield_server_archive::{
-    Backlog, COPIES_NEEDED, Cell, Comparers, NextBatches, PAGE_EVENTS, Positions,
+    Backlog, COPIES_NEEDED, Cell, Comparers, NextBatches, PAGE_EVENTS, Positions, Roster,
     with_failure_domains,
 };
 use serde::{Deserialize, Serialize};
@@ -121,6 +121,8 @@ pub struct Survey {
     asked: Vec<NodeId>,
     lists: Vec<Result<Listing>>,
     pub silent: Vec<NodeId>,
+    /// The roster from before they were asked. What a silent host has passed on since may be in no listing.
+    before: Roster,
 }
 
 impl Survey {
@@ -135,12 +137,23 @@ impl Survey {
         cells: Vec<CellId>,
         cursor: &Positions,
     ) -> Survey {
+        let before = node.host.as_ref().map(|it| it.archive.roster()).unwrap_or_default();
         let lists = node.call_each(keepers, &ListBatches { cells, cursor: cursor.clone() }).await;
         let asked = Vec::from_iter(keepers.iter().map(|host| host.id));
         let named = Vec::from_iter(lists.iter().flatten().flat_map(|list| &list.hosts).copied());
         let mut silent = node.left_out(&asked, named).await;
         silent.extend(asked.iter().zip(&lists).filter(|(_, list)| list.is_err()).map(|it| it.0));
-        Survey { asked, lists, silent }
+        Survey { asked, lists, silent, before }
+    }
+
+    /// Whether the other hosts had all of the archive between them ever since the roster was as it was `before`.
+    pub async fn can_spare(node: &Node, spared: &[NodeId], before: Roster) -> bool {
+        let mut others = node.own_hosts();
+        others.retain(|it| !spared.contains(&it.id));
+        let survey = Survey::of(node, &others, vec![], &Positions::new()).await;
+        let silent = BTreeSet::from_iter(survey.silent.iter().chain(spared).copied());
+        let survey = Survey { silent: silent.into_iter().collect(), before, ..survey };
+        survey.ensure_is_whole(node).await.is_ok()
     }
 
     /// All that any host has listed. It fails if none has listed anything.
@@ -169,7 +182,7 @@ impl Survey {
                 "the archive may have moved, or too few hosts answer to rule that out",
             ));
         }
-        ensure_nothing_is_hidden(node, &self.silent).await?;
+        ensure_nothing_is_hidden(node, &self.silent, &self.before).await?;
         ensure_others_are_current(node, &self.silent, &self.lists).await?;
         ensure_disks_are_checked(node, &self.asked, &self.lists).await
     }
@@ -230,10 +243,12 @@ async fn ensure_others_are_current(
 }
 
 /// Fails if these hosts, which gave no listing, could have every copy of a batch between them.
-async fn ensure_nothing_is_hidden(node: &Node, silent: &[NodeId]) -> Result<()> {
-    let archive = &node.host()?.archive;
-    let holders = Vec::from_iter(silent.iter().filter(|&&it| archive.may_have_last_copies(it)));
-    if (silent.len() < COPIES_NEEDED || archive.are_covered(silent)) && holders.is_empty() {
+async fn ensure_nothing_is_hidden(node: &Node, silent: &[NodeId], before: &Roster) -> Result<()> {
+    let rosters = [before, &node.host()?.archive.roster()];
+    let is_holder = |host: &&NodeId| rosters.iter().any(|it| it.may_have_last_copies(**host));
+    let holders = Vec::from_iter(silent.iter().filter(is_holder));
+    let are_covered = rosters.iter().all(|it| it.are_covered(silent));
+    if (silent.len() < COPIES_NEEDED || are_covered) && holders.is_empty() {
         return Ok(());
     }
     let (lost, mut keepers) = (node.lost_hosts().await?, with_failure_domains(node.keepers()));

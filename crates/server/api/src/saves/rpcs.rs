@@ -68,7 +68,7 @@ impl Transfer for GetSnapshot {
     const SINCE: Format = Format(2);
 
     async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
-        match node.host()?.archive.find(node, Name::of_snapshot(self.0, self.1)).await {
+        match node.host()?.archive.find_safe(node, Name::of_snapshot(self.0, self.1)).await {
             Lookup::Unreadable => Err(Error::unavailable(format_args!(
                 "the snapshot of turn {} is damaged, or in a part of the archive that is out of reach",
                 self.1

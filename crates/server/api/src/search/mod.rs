@@ -9,7 +9,7 @@ pub use query::SearchQuery;
 
 use crate::http::Resource;
 use crate::matches::Inspect;
-use crate::{Node, Result};
+use crate::{Error, Node, Result};
 use futures_util::future::try_join;
 use futures_util::{StreamExt, stream};
 use ironfield_core_search::{Findings, Key, Version};
@@ -18,12 +18,16 @@ use ironfield_protocol::api::{MatchStatus, ProblemCode};
 use rpcs::{ArchivedStatus, Search, SearchCell};
 use serde::Serialize;
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::{Instant, timeout_at};
 
 const CALLS_AT_ONCE: usize = 64;
 
 /// After this long, a page that is short stays so.
 const FILL_TIME: Duration = Duration::from_secs(2);
+
+/// After this long, a cell that has yet to give its hits or their statuses is incomplete. A caller allows 30 s.
+const ANSWER_TIME: Duration = Duration::from_secs(25);
 
 #[derive(Default, Serialize)]
 pub struct SearchPage {
@@ -44,11 +48,12 @@ impl Node {
         filter.cell = query.cell.filter(|cell| !cells.contains(cell));
         let _slot = self.limits.take(Resource::Search).await?;
         let (mut page, began) = (SearchPage::default(), Instant::now());
+        let deadline = began + ANSWER_TIME;
         loop {
             let search = Search { filter: filter.clone(), limit: limit - page.matches.len() };
-            let found = self.find_keys(&cells, search, &mut page).await?;
+            let found = self.find_keys(&cells, search, deadline, &mut page).await?;
             filter.newest = found.next;
-            self.add_statuses(found, &mut page).await;
+            self.add_statuses(found, deadline, &mut page).await;
             if filter.newest.is_none() || page.matches.len() == limit || began.elapsed() > FILL_TIME
             {
                 return Ok(SearchPage { next: filter.newest.map(query::cursor_at), ..page });
@@ -61,11 +66,12 @@ impl Node {
         &self,
         cells: &[CellId],
         search: Search,
+        deadline: Instant,
         page: &mut SearchPage,
     ) -> Result<Findings> {
         let request = &SearchCell(search);
         let ask = |cell| async move {
-            (cell, try_join(self.reach(cell), self.call_cell(cell, request)).await)
+            (cell, by(deadline, try_join(self.reach(cell), self.call_cell(cell, request))).await)
         };
         let mut answers = stream::iter(cells.to_vec()).map(ask).buffer_unordered(CALLS_AT_ONCE);
         let (mut found, mut failures) = (Findings::default(), 0);
@@ -79,12 +85,12 @@ impl Node {
         Ok(found)
     }
 
-    async fn add_statuses(&self, found: Findings, page: &mut SearchPage) {
+    async fn add_statuses(&self, found: Findings, deadline: Instant, page: &mut SearchPage) {
         let fetch = |(key, version): (Key, Version)| async move {
             let cell = self.cell_to_read(key.id);
             let status = match version {
-                Version::OnReplicas => self.call_cell(cell, &Inspect(key.id)).await,
-                _ => self.call_cell(cell, &ArchivedStatus(key.id)).await,
+                Version::OnReplicas => by(deadline, self.call_cell(cell, &Inspect(key.id))).await,
+                _ => by(deadline, self.call_cell(cell, &ArchivedStatus(key.id))).await,
             };
             (cell, key, version, status)
         };
@@ -101,4 +107,9 @@ impl Node {
             }
         }
     }
+}
+
+async fn by<T>(deadline: Instant, call: impl Future<Output = Result<T>>) -> Result<T> {
+    let answer = timeout_at(deadline, call).await;
+    answer.map_err(|_| Error::unavailable("the cell or its archive does not answer in time"))?
 }

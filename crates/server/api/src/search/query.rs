@@ -61,7 +61,7 @@ fn text(name: &str, typed: &str) -> Result<Text> {
         true => Err(Error::bad_request(format_args!(
             "`{name}` is longer than any label or player's id"
         ))),
-        false => Ok(Text::new(typed.trim())),
+        false => Ok(Text::trimmed(typed)),
     }
 }
 
@@ -73,8 +73,9 @@ fn seconds_of(name: &str, typed: &str) -> Result<Option<[u64; 2]>> {
         let first = second(day.and_time(NaiveTime::MIN).and_utc().timestamp());
         return Ok(Some([first, first + DAY_S - 1]));
     }
-    // Any other number of digits is a year, a day or a count of milliseconds.
-    let number = typed.parse().ok().filter(|_| typed == "0" || matches!(typed.len(), 9 | 10));
+    // A smaller number is a year or a day, and a greater one counts milliseconds.
+    let number = typed.parse::<f64>().ok().filter(|it| *it == 0.0 || (1e8..1e10).contains(it));
+    let number = number.map(|it| it as i64);
     let zoned = || typed.parse::<DateTime<chrono::FixedOffset>>().ok().map(|it| it.timestamp());
     let in_utc = || typed.parse::<NaiveDateTime>().ok().map(|it| it.and_utc().timestamp());
     match number.or_else(zoned).or_else(in_utc) {
@@ -105,9 +106,14 @@ fn key_at(cursor: &str) -> Result<Option<Key>> {
 fn a_date_is_a_day_a_time_or_a_number_of_seconds() {
     let seconds = |typed| seconds_of("from", typed).ok();
     assert_eq!(seconds("2026-03-14"), Some(Some([1_773_446_400, 1_773_532_799])));
-    for moment in
-        ["1773446460", "2026-03-14T00:01:00.5Z", "2026-03-14T09:01:00+09:00", "2026-03-14T00:01:00"]
-    {
+    for moment in [
+        "1773446460",
+        "1773446460.645838",
+        "1.77344646E9",
+        "2026-03-14T00:01:00.5Z",
+        "2026-03-14T09:01:00+09:00",
+        "2026-03-14T00:01:00",
+    ] {
         assert_eq!(seconds(moment), Some(Some([1_773_446_460; 2])));
     }
     assert_eq!(

@@ -10,10 +10,10 @@ use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_core_host::{Call, Listing, Reply};
 use ironfield_core_search::{Filter, Findings};
-use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::api::{MatchStatus, ProblemCode};
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{MatchId, NodeId, NodeInfo};
-use ironfield_server_archive::indexers;
+use ironfield_server_archive::{self as archive, Lookup, indexers};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -67,12 +67,12 @@ impl SearchCell {
         let (mut groups, mut groups_led) = (BTreeSet::new(), BTreeSet::new());
         let (mut unsure, mut may_be_whole) = (asked.clone(), true);
         for (host, answer) in hosts.into_iter().zip(answers) {
-            let Some(Held { found: more, listing, known, is_in_doubt, owes_cut_offs }) = answer
+            let Some(Held { found: more, listing, known, is_in_doubt, may_lack_matches }) = answer
             else {
                 continue;
             };
             unsure.retain(|&it| it != host.id || is_in_doubt);
-            may_be_whole &= !owes_cut_offs;
+            may_be_whole &= !may_lack_matches;
             found.merge(more, self.0.limit);
             groups.extend(listing.groups);
             groups_led.extend(listing.groups_led);
@@ -91,7 +91,8 @@ impl SearchCell {
     }
 
     async fn in_folders(&self, node: &Node, hosts: &[NodeInfo], may_be_whole: bool) -> Part {
-        let mut lacking = BTreeSet::from_iter(node.own_hosts().iter().map(|it| it.id));
+        let Ok(before) = node.host().map(|it| it.archive.roster()) else { return Part::default() };
+        let mut lacking = Vec::from_iter(node.own_hosts().iter().map(|it| it.id));
         let mut found = Findings::default();
         for (host, answer) in
             hosts.iter().zip(node.call_each(hosts, &SearchStore(self.0.clone())).await)
@@ -101,11 +102,7 @@ impl SearchCell {
             lacking.retain(|&it| it != host.id || !part.is_whole);
         }
         // A status is kept as a batch of the feed is, so the same hosts can be spared.
-        let can_be_spared = async {
-            let mut survey = Survey::of(node, hosts, vec![], &Default::default()).await;
-            survey.silent = lacking.union(&survey.silent.into_iter().collect()).copied().collect();
-            survey.ensure_is_whole(node).await.is_ok()
-        };
+        let can_be_spared = Survey::can_spare(node, &lacking, before);
         Part { found, is_whole: may_be_whole && (lacking.is_empty() || can_be_spared.await) }
     }
 
@@ -129,8 +126,10 @@ pub struct Held {
     listing: Listing,
     known: Vec<NodeId>,
     is_in_doubt: bool,
-    /// Whether it has matches that are cut off, and so have no leader, and are not yet archived.
-    owes_cut_offs: bool,
+    /// Whether it has matches that are cut off, and so have no leader, and are not yet archived. Or else
+    /// whether it knows that a group may be gone without a trace.
+    #[serde(rename = "owes_cut_offs")]
+    may_lack_matches: bool,
 }
 
 /// Has a host search the matches that it leads.
@@ -149,8 +148,8 @@ impl Rpc for SearchReplicas {
             return Err(unexpected());
         };
         let (known, own) = (KnownHosts.handle(node).await?, node.overview().await?);
-        let owes_cut_offs = !own.sealed_matches.is_empty();
-        Ok(Held { found, listing, known, is_in_doubt: own.is_in_doubt, owes_cut_offs })
+        let may_lack_matches = !own.sealed_matches.is_empty() || own.untraced != 0;
+        Ok(Held { found, listing, known, is_in_doubt: own.is_in_doubt, may_lack_matches })
     }
 }
 
@@ -181,6 +180,15 @@ impl Rpc for ArchivedStatus {
 
     async fn handle(self, node: &Node) -> Result<MatchStatus> {
         let _slot = node.host()?.archive.small_reads.acquire().await;
-        archived_status(node, self.0, Error::not_found("the archive no longer has it")).await
+        let expired = || Error::not_found("the archive no longer has it");
+        let archive = &node.host()?.archive;
+        match archived_status(node, self.0, expired()).await {
+            // An index lists a match for a while after it has expired, which must not make a search wait for a dead host.
+            Err(error) if error.code() != ProblemCode::NotFound && archive.store().is_folder() => {
+                let found = archive.find_safe_match(node, self.0, archive::Part::Status).await;
+                Err(if matches!(found, Lookup::Absent) { expired() } else { error })
+            }
+            answer => answer,
+        }
     }
 }

@@ -16,12 +16,15 @@ pub struct Absence {
 }
 
 impl Absence {
-    pub fn note(&mut self, volume: Volume, is_marked: bool) {
+    /// Returns whether the volume has come back.
+    pub fn note(&mut self, volume: Volume, is_marked: bool) -> bool {
+        let is_back = self.since.is_some() && self.home.as_ref() == Some(&volume);
         if is_marked {
             self.home = Some(volume.clone());
         }
         let is_away = self.home.as_ref().is_some_and(|home| *home != volume);
         self.since = is_away.then(|| self.since.unwrap_or_else(Instant::now));
+        is_back
     }
 
     pub fn is_recent(&self) -> bool {
@@ -43,5 +46,6 @@ mod tests {
         assert!(absence.is_recent());
         absence.since = absence.since.and_then(|since| since.checked_sub(PATIENCE));
         assert!(!absence.is_recent());
+        assert_eq!([(); 2].map(|()| absence.note(volume(1), true)), [true, false]);
     }
 }

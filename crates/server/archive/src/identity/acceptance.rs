@@ -32,6 +32,19 @@ impl Archive {
         self.save_record().await
     }
 
+    /// The same, and tells the hosts that answer, so that the order outlasts this one's disk.
+    pub async fn write_off_everywhere(
+        &self,
+        cell: &impl Cell,
+        hosts: &[NodeId],
+        doubted: &[NodeId],
+        loss: u64,
+    ) -> Result<()> {
+        let saved = self.write_off(hosts, doubted, loss).await;
+        self.inquire(cell).await;
+        saved
+    }
+
     /// Notes that a host is being removed, so that one which takes its id later is new.
     pub async fn forget(&self, host: NodeId) -> Result<()> {
         self.identity.state().roster.begin_life(host);

@@ -4,11 +4,11 @@
 //! some other host, which sends it when it next compares folders. Until then, that host may have the only copy.
 
 use super::restores::Restore;
-use super::{RECORD_FILE, State, save};
-use crate::{Archive, Cell, Keeper};
+use super::{RECORD_FILE, State, Whereabouts, save};
+use crate::{Archive, Cell, Keeper, with_failure_domains};
 use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -40,6 +40,22 @@ impl Comparers {
     pub(super) fn is_old(&self) -> bool {
         matches!(self, Comparers::Only { is_old: true, .. })
     }
+}
+
+/// Those of the `heard` hosts that may have lost what they shared with `me` alone. A reboot is enough, since a backup
+/// that only `me` could expose looks like one. But two hosts on one machine never have the only copies.
+pub(super) fn doubted_by(
+    me: NodeId,
+    members: &[Keeper],
+    heard: &BTreeMap<NodeId, Whereabouts>,
+) -> Vec<NodeId> {
+    let members = with_failure_domains(members.into());
+    let machine = |host| members.iter().find(|it| it.id == host).map(|it| &it.machine);
+    let is_doubted = |(&host, Whereabouts { comparers, .. }): (&NodeId, &Whereabouts)| {
+        (!comparers.include(me) && (comparers.is_old() || machine(host) != machine(me)))
+            .then_some(host)
+    };
+    heard.iter().filter_map(is_doubted).collect()
 }
 
 /// A name in the data directory that stands for a doubt which there was no room to save in the record.

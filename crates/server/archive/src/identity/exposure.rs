@@ -64,6 +64,12 @@ impl Archive {
         Ok(())
     }
 
+    /// Whether none of these hosts can still show this one's disk to be a backup.
+    pub(crate) fn is_disk_checked_by(&self, hosts: impl IntoIterator<Item = NodeId>) -> bool {
+        let checkers = self.identity.state().checkers();
+        hosts.into_iter().all(|it| it == self.store.host || checkers.include(it))
+    }
+
     /// Whether what this host and `others` have just been found to lack is not just missing from a backup that
     /// one of them knows of.
     pub async fn are_disks_checked(&self, cell: &impl Cell, others: &[NodeId]) -> bool {

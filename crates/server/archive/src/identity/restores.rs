@@ -53,6 +53,9 @@ impl State {
     ) -> Verdict {
         let members = with_failure_domains(members.into());
         let mut awaited = members.iter().filter(|it| it.id != me && !lost.contains(&it.id));
+        // Another disk may yet be exposed. Its host must then find this restore, and not have been filled from it.
+        let checkers = heard.iter().map(|(&host, it)| (host, &it.checkers));
+        let are_all_checked = have_checked_each_other(checkers, lost);
         if let Some(restore) = self.own.restore.filter(|it| !self.roster.is_excused(me, it.number))
         {
             // Two hosts on one machine never have the only copies, nor do two of a zone that is covered.
@@ -75,14 +78,12 @@ impl State {
                 self.made_up_at = None;
                 return Verdict::Restored;
             }
-            if awaited.clone().any(|it| !heard.contains_key(&it.id)) {
+            if !are_all_checked || awaited.clone().any(|it| !heard.contains_key(&it.id)) {
                 self.made_up_at = None;
                 return Verdict::Unheard;
             }
         }
-        // Another disk may yet be exposed, and its host must then find this restore.
-        let checkers = heard.iter().map(|(&host, it)| (host, &it.checkers));
-        let is_made_up = have_checked_each_other(checkers, lost)
+        let is_made_up = are_all_checked
             && self.is_old()
             && members.len() > 1
             && awaited.all(|it| self.comparers.include(it.id));
@@ -127,9 +128,27 @@ impl Archive {
         true
     }
 
+    /// Whether this folder is a backup that may lack what it shared with `host` alone. It must not vouch for that
+    /// one, whose own restore would then seem not to overlap this.
+    pub(crate) fn awaits_copies_from(&self, host: NodeId) -> bool {
+        let (state, me) = (self.identity.state(), self.store.host);
+        state.own.restore.is_some_and(|it| !state.roster.is_excused(me, it.number))
+            && !state.comparers.include(host)
+            && !state.roster.are_covered(&[me, host])
+    }
+
     /// The end of a sentence that begins "Host 1", while the others have yet to make up for a restore.
     pub(crate) fn restore_problem(&self) -> Option<String> {
         let waits = "is on a backup, and waits for every host whose loss is not accepted to compare folders with it";
         self.identity.state().own.restore.map(|_| waits.into())
+    }
+
+    /// Likewise, while the folder counts as old, or would after a restart. Another host's loss would then need an order.
+    pub(crate) fn record_problem(&self) -> Option<String> {
+        let state = self.identity.state();
+        let saved = state.saved.as_ref();
+        let is_saved = saved.is_some_and(|it| !it.comparers.is_old() && it.restore.is_none());
+        (state.is_old() || !is_saved)
+            .then(|| "has yet to record that its archive folder is whole".into())
     }
 }

@@ -42,7 +42,7 @@ pub struct Whereabouts {
     pub(super) may_have_last_copies: bool,
     /// Whether another member's loss has been accepted. An order that was cut short may not have told the roster.
     pub(super) is_beside_lost_host: bool,
-    /// Whether a host is on a backup of its whole disk, and has not been sent what this one had.
+    /// Whether a host may be on a backup of its whole disk, and has not been sent what this one had.
     pub(super) is_beside_old_disk: bool,
     pub(super) comparers: Comparers,
     #[serde(default, with = "OptionalSince::<2>")]
@@ -174,7 +174,7 @@ fn judge_empty(own: &Whereabouts, all: &[&Whereabouts], record: &Record) -> Verd
         History::Unwitnessed => Verdict::Unwitnessed,
         History::Unsure | History::New(_) => Verdict::Unfilled,
         History::Used if was_right && !is_alone => {
-            Verdict::Displaced("finds its folder empty, and so does another host (an earlier copy counts as empty)".into())
+            Verdict::Displaced("finds its folder empty, and so does another host (an earlier copy counts as empty, and a host that has rebooted may be on one)".into())
         }
         History::Used if was_right && (own.may_have_last_copies || own.is_beside_lost_host) => {
             Verdict::Displaced("finds its folder empty, and another host's has been lost (an earlier copy counts as empty)".into())

@@ -7,18 +7,14 @@ use ironfield_protocol::NodeId;
 use std::collections::BTreeMap;
 
 impl Archive {
-    /// Whether these hosts are of one zone, and other zones have all that they had.
-    pub fn are_covered(&self, hosts: &[NodeId]) -> bool {
-        self.identity.state().roster.are_covered(hosts)
-    }
-
     /// Works out whether other zones have all that this host had, and all that the empty and the old among the
-    /// `heard` folders had.
+    /// `heard` folders had. If this one is empty, the `doubted` count as old.
     pub(super) fn review_covers(
         &self,
         state: &mut State,
         members: &[Keeper],
         heard: &BTreeMap<NodeId, Whereabouts>,
+        doubted: &[NodeId],
     ) {
         // A host that is in doubt writes nothing, and may have yet to learn of the other zones.
         if *self.store.standing() != Standing::Doubted {
@@ -27,7 +23,9 @@ impl Archive {
         let has_lost = |it: &Whereabouts| {
             it.may_have_lost_folder() || it.restore.is_some() || it.comparers.is_old()
         };
-        let others = heard.iter().filter(|(_, it)| has_lost(it)).map(|(&host, _)| host);
+        let is_doubted = |host| state.own.may_have_lost_folder() && doubted.contains(host);
+        let others = heard.iter().filter(|(host, it)| has_lost(it) || is_doubted(host));
+        let others = others.map(|(&host, _)| host);
         let all = Vec::from_iter(others.chain([self.store.host]));
         state.own.is_covered = state.roster.are_covered(&all);
     }

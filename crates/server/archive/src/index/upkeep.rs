@@ -1,16 +1,16 @@
 //! Keeps the index up to date. A folder's gets each status as that is written, and a bucket's follows the feed.
 //!
-//! Now and then it is also compared with a listing of the store, which adds whatever came in another way, as before
-//! there was an index. Only the statuses that it lacks are read.
+//! Now and then it is also [compared](super::comparison) with a listing of the store.
 
+use super::comparison::version_of;
 use super::{Manifest, indexers};
+use crate::identity::Stage;
+use crate::layout::INDEX;
 use crate::store::Standing;
-use crate::{Archive, Blob, Cell, Lookup, Name, PAGE_EVENTS, Result, blocking, read_json};
-use anyhow::ensure;
-use futures_util::{StreamExt, stream};
-use ironfield_core_search::{Tail, Version, entries};
-use ironfield_protocol::api::{FeedEvent, MatchStatus};
-use ironfield_protocol::{MatchId, frame};
+use crate::{Archive, Blob, Cell, Keeper, Name, PAGE_EVENTS, Result, read_json};
+use ironfield_core_search::{IndexFile, Tail};
+use ironfield_protocol::api::FeedEvent;
+use ironfield_protocol::frame;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -21,20 +21,18 @@ const SAVE_EVERY: Duration = Duration::from_secs(600);
 
 /// Listing a folder is free. A bucket's index must not be further behind than the feed is kept.
 const FOLDER_COMPARED_EVERY_S: u64 = 3600;
-const BUCKET_COMPARED_EVERY_S: u64 = 7 * 24 * 3600;
+const BUCKET_COMPARED_EVERY_S: u64 = 7 * DAY_S;
+const DAY_S: u64 = 24 * 3600;
 
 /// A comparison that fails is repeated after the first of these, which doubles up to the second.
 const RETRY_AFTER_MIN: Duration = Duration::from_secs(1);
-const RETRY_AFTER_MAX: Duration = Duration::from_secs(6 * 3600);
+const RETRY_AFTER_MAX: Duration = Duration::from_secs(15);
 
 /// A host keeps a bucket's index once it has been the best indexer for this long, so a restart moves nothing.
 const TAKEN_OVER_AFTER: Duration = Duration::from_secs(60);
 
 /// After this long, a comparison takes the index past a batch of the feed that cannot be read.
 const HELD_UP_MAX: Duration = Duration::from_secs(120);
-
-const FOLDER_READS_AT_ONCE: usize = 2;
-const BUCKET_READS_AT_ONCE: usize = 48;
 
 /// One spell in which this host keeps the index.
 struct Upkeep {
@@ -45,6 +43,17 @@ struct Upkeep {
     held_up_since: Option<Instant>,
     compare_from: Instant,
     retry_after: Duration,
+    /// How things stood before the last comparison.
+    compared_among: Option<Company>,
+}
+
+/// After any change in this, a folder's index may be relied on for statuses that were never sent to its host, since
+/// hosts that share the folder have put them there.
+#[derive(PartialEq)]
+struct Company {
+    hosts: Vec<Keeper>,
+    stage: Stage,
+    standing: Standing,
 }
 
 impl Upkeep {
@@ -56,6 +65,7 @@ impl Upkeep {
             held_up_since: None,
             compare_from,
             retry_after,
+            compared_among: None,
         }
     }
 }
@@ -69,11 +79,11 @@ impl Archive {
     }
 
     pub(crate) async fn note_arrival(&self, name: Name, blob: Blob) {
-        if self.store.is_folder()
-            && version_of(name).is_some()
-            && let Ok(status) = read_json(blob).await
-        {
-            self.index.state().arrivals.add(&status);
+        if self.store.is_folder() && version_of(name).is_some() {
+            match read_json(blob).await {
+                Ok(status) => self.index.state().arrivals.add(&status),
+                Err(_) => self.index.state().is_doubted = true,
+            }
         }
     }
 
@@ -121,7 +131,8 @@ impl Archive {
             (state.is_doubted, upkeep.is_loaded) = (self.store.is_folder(), true);
         }
         let before = self.index_size();
-        let has_compared = self.is_comparison_due(cell) && Instant::now() >= upkeep.compare_from;
+        let has_compared =
+            self.is_comparison_due(cell, upkeep) && Instant::now() >= upkeep.compare_from;
         if has_compared {
             self.try_comparison(cell, upkeep).await;
         }
@@ -134,7 +145,7 @@ impl Archive {
         if upkeep.held_up_since.take_if(|it| it.elapsed() > HELD_UP_MAX).is_some() {
             self.index.state().is_doubted = true;
         }
-        let is_whole = !self.is_comparison_due(cell);
+        let is_whole = added.is_ok() && !self.is_comparison_due(cell, upkeep);
         self.index.state().is_whole = is_whole;
         self.drop_expired_files(cell).await;
         let after = self.index_size();
@@ -156,17 +167,34 @@ impl Archive {
         (manifest.files.len(), manifest.tail.bytes.len())
     }
 
-    fn is_comparison_due(&self, cell: &impl Cell) -> bool {
-        let every_s =
-            if self.store.is_folder() { FOLDER_COMPARED_EVERY_S } else { BUCKET_COMPARED_EVERY_S };
+    fn company(&self, cell: &impl Cell) -> Option<Company> {
+        let hosts = cell.keepers().into_iter().map(|it| Keeper { is_suspect: false, ..it });
+        let (hosts, stage) = (hosts.collect(), self.identity.stage(cell.me()));
+        let standing = self.store.standing().clone();
+        self.store.is_folder().then_some(Company { hosts, stage, standing })
+    }
+
+    fn is_comparison_due(&self, cell: &impl Cell, upkeep: &Upkeep) -> bool {
         let (now, present) = (self.latest_unix_s(), (cell.inherited(), self.identity.moves()));
+        let (company, cutoff) = (self.company(cell), self.cutoff(cell, INDEX).unwrap_or(0));
         let state = self.index.state();
-        let Manifest { compared_unix_s, compared_with, .. } = &state.manifest;
-        state.is_doubted || *compared_with != present || compared_unix_s.abs_diff(now) > every_s
+        let Manifest { files, tail, compared_unix_s, compared_with, .. } = &state.manifest;
+        let mut oldest = files.iter().map(|it| it.oldest).chain(tail.oldest());
+        let every_s = match self.store.is_folder() {
+            true => FOLDER_COMPARED_EVERY_S,
+            // Players' ids must not long outlast their matches.
+            false if oldest.any(|it| it.unix_s + DAY_S < cutoff) => DAY_S,
+            false => BUCKET_COMPARED_EVERY_S,
+        };
+        state.is_doubted
+            || *compared_with != present
+            || upkeep.compared_among != company
+            || compared_unix_s.abs_diff(now) > every_s
     }
 
     async fn try_comparison(&self, cell: &impl Cell, upkeep: &mut Upkeep) {
         let begun = (self.latest_unix_s(), (cell.inherited(), self.identity.moves()));
+        upkeep.compared_among = self.company(cell);
         {
             let mut state = self.index.state();
             (state.is_doubted, state.is_whole, state.manifest.compared_unix_s) = (false, false, 0);
@@ -183,69 +211,6 @@ impl Archive {
         let manifest = &mut self.index.state().manifest;
         (manifest.compared_unix_s, manifest.compared_with) = begun;
         upkeep.retry_after = RETRY_AFTER_MIN;
-    }
-
-    /// Adds each of the store's statuses that the index lacks. The newest come first, so each file spans little time.
-    async fn compare_index(&self, cell: &impl Cell) -> Result<()> {
-        if !self.store.is_folder() {
-            let end = self.end_of_feed(cell).await?;
-            self.index.state().manifest.cursor = end;
-        }
-        let indexed = self.indexed().await?;
-        let is_lacking =
-            |name| version_of(name).is_some_and(|it| indexed.binary_search(&it).is_err());
-        let mut lacking = self.store.dated_names(cell.inherited(), is_lacking).await?;
-        let from_unix_s = self.indexed_from(cell);
-        let lacking = blocking(move || {
-            lacking.retain(|&(unix_s, _)| unix_s >= from_unix_s);
-            lacking.sort_unstable();
-            Ok(lacking.into_iter().rev())
-        });
-        let read = |(_, name)| async move {
-            let _slot = self.small_reads.acquire().await;
-            Ok(match self.store.get(name).await? {
-                Lookup::Found(file) => {
-                    read_json(file).await.map_or(Lookup::Unreadable, Lookup::Found)
-                }
-                Lookup::Absent => Lookup::Absent,
-                Lookup::Unreadable => Lookup::Unreadable,
-            })
-        };
-        let width =
-            if self.store.is_folder() { FOLDER_READS_AT_ONCE } else { BUCKET_READS_AT_ONCE };
-        let (mut statuses, mut damaged) =
-            (stream::iter(lacking.await?).map(read).buffer_unordered(width), 0);
-        while let Some(status) = statuses.next().await {
-            let status: Result<Lookup<MatchStatus>> = status;
-            match status? {
-                Lookup::Found(status) => self.index.state().manifest.tail.add(&status),
-                Lookup::Unreadable => damaged += 1,
-                Lookup::Absent => {}
-            }
-            self.close_tail().await?;
-        }
-        // Other folders have sound copies, and this one is about to get them.
-        ensure!(damaged == 0 || self.store.is_folder(), "{damaged} statuses cannot be read");
-        Ok(())
-    }
-
-    /// What the index has, in order.
-    async fn indexed(&self) -> Result<Vec<(MatchId, Version)>> {
-        let Manifest { files, tail, .. } = self.index.state().manifest.clone();
-        let mut indexed = Vec::new();
-        let mut add = |file: &[u8]| indexed.extend(entries(file).map(|it| (it.key.id, it.version)));
-        add(&tail.bytes);
-        for file in files {
-            match self.store.read_index_file(&file.number.to_string()).await? {
-                Some(entries) => add(&entries),
-                None => self.index.state().forget(file),
-            }
-        }
-        let sort = move || {
-            indexed.sort_unstable();
-            Ok(indexed)
-        };
-        Ok(blocking(sort).await?)
     }
 
     async fn add_arrivals(&self) -> Result<()> {
@@ -287,9 +252,10 @@ impl Archive {
     }
 
     /// Makes a file of the tail, if that is large enough.
-    async fn close_tail(&self) -> Result<()> {
+    pub(super) async fn close_tail(&self) -> Result<()> {
         let (number, now) = (fastrand::u64(..), self.latest_unix_s());
-        let Some(file) = self.index.state().manifest.tail.as_file(number, now) else {
+        let file = self.index.state().manifest.tail.as_file(number, now);
+        let Some(file) = file.filter(|_| self.index.state().manifest.tail.is_full()) else {
             return Ok(());
         };
         let entries = self.index.state().manifest.tail.bytes.clone();
@@ -306,30 +272,25 @@ impl Archive {
         self.write_to_index(MANIFEST, &file).await
     }
 
-    async fn write_to_index(&self, name: &str, contents: &[u8]) -> Result<()> {
+    pub(super) async fn write_to_index(&self, name: &str, contents: &[u8]) -> Result<()> {
         if self.store.is_folder() {
             self.ensure_room(contents.len() as u64).await?;
         }
         self.store.write_index_file(name, contents, self.latest_unix_s()).await
     }
 
-    /// The index has players' ids, which must not outlast their matches. The sweep deletes what this misses.
+    /// A file is younger than its matches, so they have expired once it has. The sweep deletes what this misses.
     async fn drop_expired_files(&self, cell: &impl Cell) {
-        let from_unix_s = self.indexed_from(cell);
-        self.index.state().manifest.tail.drop_before(from_unix_s);
-        let oldest = || self.index.state().manifest.files.first().copied();
-        while let Some(file) = oldest().filter(|it| it.newest.unix_s < from_unix_s) {
-            self.index.state().forget(file);
-            self.store.delete_index_file(&file.number.to_string()).await.ok();
+        let Ok(cutoff) = self.cutoff(cell, INDEX) else { return };
+        let files = self.index.state().manifest.files.clone();
+        for file in files.into_iter().filter(|it| it.written_unix_s.max(it.newest.unix_s) < cutoff)
+        {
+            self.drop_file(file).await;
         }
     }
-}
 
-/// What the object is, if it is a status.
-fn version_of(name: Name) -> Option<(MatchId, Version)> {
-    match name {
-        Name::Status(id) => Some((id, Version::Result)),
-        Name::CutOffStatus(_, id, turns) => Some((id, Version::CutOff(turns))),
-        _ => None,
+    pub(super) async fn drop_file(&self, file: IndexFile) {
+        self.index.state().forget(file);
+        self.store.delete_index_file(&file.number.to_string()).await.ok();
     }
 }

@@ -4,14 +4,15 @@ use super::Store;
 use crate::{Result, layout};
 
 impl Store {
-    /// Records this founding, and returns whether the archive has known another.
-    pub(crate) async fn record_founding(&self, founding: u64) -> Result<bool> {
-        let path = layout::foundings_path(self.cell);
-        let known = self.list_numbers(path.clone(), "").await?;
-        if !known.contains(&founding) {
-            // A full archive can still be read. Every host tries this at every start.
-            self.create_empty(format!("{path}/{founding}")).await.ok();
+    /// The foundings that the archive has known.
+    pub(crate) async fn foundings(&self) -> Result<Vec<u64>> {
+        self.list_numbers(layout::foundings_path(self.cell), "").await
+    }
+
+    pub(crate) async fn record_founding(&self, founding: u64) -> Result<()> {
+        if self.foundings().await?.contains(&founding) {
+            return Ok(());
         }
-        Ok(known.iter().any(|&other| other != founding))
+        self.create_empty(format!("{}/{founding}", layout::foundings_path(self.cell))).await
     }
 }

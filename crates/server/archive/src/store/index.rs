@@ -70,11 +70,11 @@ impl Store {
         }
     }
 
-    /// Those of the matches' objects that are wanted, each after the time when it was archived.
+    /// Those of the matches' objects that are wanted, sound or not, each after the time when it was archived.
     pub(crate) async fn dated_names(
         &self,
         inherited: Vec<CellId>,
-        is_wanted: impl Fn(Name) -> bool,
+        mut is_wanted: impl FnMut(Name) -> bool,
     ) -> Result<Vec<(u64, Name)>> {
         self.reach_own()?;
         let mut dated = Vec::new();
@@ -85,7 +85,7 @@ impl Store {
         let partitions = self.partitions(inherited).await?;
         for group in partitions.into_iter().filter(|it| matches!(it, layout::Partition::Group(..)))
         {
-            let mut names = self.list(group).await?;
+            let mut names = self.in_folder(move |folder| folder.list(group)).await?;
             names.retain(|&name| is_wanted(name));
             // No call to a folder may take long.
             for some in Vec::from_iter(names.chunks(100).map(Vec::from)) {

@@ -1,9 +1,10 @@
 //! Named bytes beside a match's replay.
 
-use crate::cell::{Host, ID, in_a_cell, results, until, version};
+use crate::cell::{Cell, Host, ID, in_a_cell, results, until, version};
 use bytes::Bytes;
 use ironfield_server_archive::{Attachment, Lookup};
 use std::fs;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 const STATE: Attachment = Attachment::State(2);
 
@@ -59,6 +60,40 @@ async fn an_attachment_of_its_own_is_copied_checked_and_never_replaced() {
         assert_eq!(find(&first, STATE).await, Lookup::Found("first".into()));
         fs::copy(file(&third), third.file("state-0000000000000003.attachment")).unwrap();
         assert_eq!(find(&third, Attachment::State(3)).await, Lookup::Unreadable);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_folder_of_a_silent_host_counts_as_empty_once_its_loss_is_accepted() {
+    in_a_cell(async |cell| {
+        cell.silent.lock().unwrap().insert(2);
+        assert_eq!(find(&cell.host(0), STATE).await, Lookup::Unreadable);
+        cell.off.lock().unwrap().insert(2);
+        assert_eq!(find(&cell.host(0), STATE).await, Lookup::Absent);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_attachment_expires_with_its_status_and_no_sooner() {
+    let root = tempfile::tempdir().unwrap();
+    let files = |cell: &Cell, extension| [0, 1, 2].map(|index| cell.host(index).file(extension));
+    let date_status = |cell: &Cell, date| {
+        files(cell, "json").map(|it| fs::File::open(it).unwrap().set_modified(date).unwrap())
+    };
+    Cell::run(root.path(), async |cell| {
+        let host = cell.host(0);
+        host.archive().attach(&host, ID, Attachment::Network, "old".into()).await.unwrap();
+        host.add(9).await.unwrap();
+        date_status(cell, SystemTime::now() + Duration::from_secs(3600));
+    })
+    .await;
+    Cell::run_after_sweeps(root.path(), async |cell| {
+        let are_kept = || files(cell, "network.attachment").map(|it| it.exists());
+        assert_eq!(are_kept(), [true; 3]);
+        date_status(cell, UNIX_EPOCH);
+        until("it has expired", async || are_kept() == [false; 3]).await;
     })
     .await;
 }

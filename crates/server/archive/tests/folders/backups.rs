@@ -54,10 +54,13 @@ struct Harm {
     is_old: bool,
     /// Whether the loss of host 2 is accepted first.
     is_after_loss: bool,
+    /// Whether their machines have stayed up, which shows that their data directories are no backups.
+    is_without_reboot: bool,
 }
 
 /// Archives a match, and opens the archives again after the harm.
-fn suffer(root: &Path, Harm { restored, emptied, is_old, is_after_loss }: Harm) -> [Archive; 3] {
+fn suffer(root: &Path, harm: Harm) -> [Archive; 3] {
+    let Harm { restored, emptied, is_old, is_after_loss, is_without_reboot } = harm;
     let backup = tempfile::tempdir().unwrap();
     let backup = backup.path();
     let copy = |from: &Path, to: &Path, part: &str| {
@@ -78,19 +81,10 @@ fn suffer(root: &Path, Harm { restored, emptied, is_old, is_after_loss }: Harm) 
     restored.iter().for_each(|part| copy(backup, root, part));
     emptied.iter().for_each(|part| fs::remove_dir_all(root.join(part)).unwrap());
     let archives = [0, 1, 2].map(|index| open_archive(root, index, 0));
-    archives[1..].iter().for_each(|it| it.doubt_folder(is_old).unwrap());
+    if !is_without_reboot {
+        archives[1..].iter().for_each(|it| it.doubt_folder(is_old).unwrap());
+    }
     archives
-}
-
-fn assert_no_replay_is_denied(harm: Harm) {
-    let root = tempfile::tempdir().unwrap();
-    let (root, archives) = (root.path(), suffer(root.path(), harm));
-    let story = Cell::run_with(root, archives, async |cell| {
-        let found = cell.host(0).archive().find(&cell.host(0), Name::Replay(ID)).await;
-        assert!(!matches!(found, Lookup::Absent), "a replay is denied with no order");
-    });
-    // Hosts that wait for an order never begin the story.
-    finish(async { tokio::time::timeout(Duration::from_secs(60), story).await.ok() });
 }
 
 async fn accept_archive(cell: &Cell) {
@@ -124,7 +118,8 @@ fn an_empty_folder_beside_an_earlier_copy_on_a_blank_host_waits_for_an_order() {
 fn a_blank_host_beside_whole_folders_needs_no_order() {
     for emptied in [&["data-1"][..], &["data-1", "1"], &["data-1", "data-2"]] {
         let root = tempfile::tempdir().unwrap();
-        let archives = suffer(root.path(), Harm { emptied, ..Harm::default() });
+        let archives =
+            suffer(root.path(), Harm { emptied, is_without_reboot: true, ..Harm::default() });
         finish(Cell::run_at_once(root.path(), archives, async |cell| {
             until("all is well", async || cell.is_well()).await;
         }));
@@ -170,6 +165,7 @@ const TWO_OLD_DISKS: Harm = Harm {
     emptied: &[],
     is_old: true,
     is_after_loss: false,
+    is_without_reboot: false,
 };
 
 #[test]
@@ -201,7 +197,7 @@ fn two_disks_that_a_late_witness_shows_to_be_old_deny_no_replay_from_then_on() {
 }
 
 const BACKUP_BESIDE_EMPTY_FOLDER: Harm =
-    Harm { restored: &["1", "data-1"], emptied: &["2"], is_old: false, is_after_loss: false };
+    Harm { restored: &["1", "data-1"], emptied: &["2"], is_old: false, ..TWO_OLD_DISKS };
 
 /// It outlasts the comparison of the folders, and the time for which a restore lingers.
 async fn assert_nothing_is_denied_for_a_while(cell: &Cell) {
@@ -266,6 +262,7 @@ fn an_old_disk_that_had_the_last_copy_denies_no_replay() {
         emptied: &["2", "data-2"],
         is_old: true,
         is_after_loss: true,
+        is_without_reboot: false,
     };
     finish(Cell::run_at_once(root.path(), suffer(root.path(), harm), assert_it_takes_an_order));
 }
@@ -352,13 +349,142 @@ fn a_lost_host_that_reboots_on_a_backup_needs_no_further_order() {
     });
 }
 
-/// A known bug: see `journal/bugs/an-old-disk-vouched-for-its-folder.md`.
+fn has_vouched(cell: &Cell, host: usize, other: usize) -> bool {
+    cell.vouchings.lock().unwrap().contains(&(host, other))
+}
+
+#[test]
+fn a_folder_that_was_just_emptied_does_not_vouch_for_a_backup() {
+    let root = tempfile::tempdir().unwrap();
+    let root = root.path();
+    let archives = suffer(root, Harm { restored: &["1", "data-1"], ..Harm::default() });
+    archives[1].doubt_folder(true).unwrap();
+    finish(Cell::run_at_once(root, archives, async |cell| {
+        cell.apart.lock().unwrap().insert(2);
+        let is_in_use = async || cell.host(2).archive().store().cut_offs(ID).await.is_ok();
+        until("host 2 has found its folder right", is_in_use).await;
+        assert_nothing_is_denied_for_a_while(cell).await;
+        // The canary stays, so the host notices only when it next judges its folder.
+        for part in ["2/cells", "2/replays", "2/feed"] {
+            fs::remove_dir_all(root.join(part)).unwrap();
+        }
+        cell.apart.lock().unwrap().clear();
+        for _ in 0..2 {
+            assert_nothing_is_denied_for_a_while(cell).await;
+        }
+        accept_archive(cell).await;
+    }));
+}
+
+#[test]
+fn a_backup_that_has_yet_to_be_exposed_does_not_count_as_having_passed_on_its_last_copies() {
+    let root = tempfile::tempdir().unwrap();
+    let harm =
+        Harm { emptied: &["2", "data-2"], is_after_loss: true, ..BACKUP_BESIDE_EMPTY_FOLDER };
+    let archives = suffer(root.path(), harm);
+    archives.iter().for_each(|archive| check_disk(archive, &[1, 2], false));
+    finish(Cell::run_unchecked(root.path(), archives, async |cell| {
+        assert_nothing_is_denied_for_a_while(cell).await;
+        assert!(cell.host(1).archive().may_have_last_copies(NodeId(1)));
+        cell.expose(1);
+        assert_it_takes_an_order(cell).await;
+    }));
+}
+
+#[test]
+fn a_known_backup_and_one_that_has_yet_to_be_exposed_do_not_vouch_for_each_other() {
+    let root = tempfile::tempdir().unwrap();
+    let archives = suffer(root.path(), Harm { is_old: false, ..TWO_OLD_DISKS });
+    archives[2].doubt_folder(true).unwrap();
+    for (archive, hosts) in archives.iter().zip([&[1, 2][..], &[2], &[0, 1]]) {
+        check_disk(archive, hosts, false);
+    }
+    finish(Cell::run_unchecked(root.path(), archives, async |cell| {
+        assert_nothing_is_denied_for_a_while(cell).await;
+        assert_eq!([has_vouched(cell, 1, 2), has_vouched(cell, 2, 1)], [false; 2]);
+        cell.expose(1);
+        assert_it_takes_an_order(cell).await;
+    }));
+}
+
+#[test]
+fn a_known_backup_does_not_vouch_for_a_host_that_has_yet_to_fill_it() {
+    let root = tempfile::tempdir().unwrap();
+    let harm = Harm { emptied: &["2", "data-2"], is_old: true, ..BACKUP_BESIDE_EMPTY_FOLDER };
+    finish(Cell::run_at_once(root.path(), suffer(root.path(), harm), async |cell| {
+        until("it vouches for the sound host", async || has_vouched(cell, 1, 0)).await;
+        assert_nothing_is_denied_for_a_while(cell).await;
+        // If host 2 were now given a backup, the two restores would seem not to overlap.
+        assert!(!has_vouched(cell, 1, 2));
+        accept_archive(cell).await;
+    }));
+}
+
+#[test]
+fn a_host_that_has_been_filled_is_not_well_until_its_record_says_so() {
+    let root = tempfile::tempdir().unwrap();
+    let (root, record) = (root.path(), root.path().join("data-1/archive-id"));
+    settle(root);
+    let archives = [0, 1, 2].map(|index| open_archive(root, index, 0));
+    archives[1].doubt_folder(true).unwrap();
+    // No file can replace a directory.
+    fs::remove_file(&record).unwrap();
+    fs::create_dir(&record).unwrap();
+    finish(Cell::run_at_once(root, archives, async |cell| {
+        let host = cell.host(1);
+        until("only its record is left", async || {
+            let problem = host.archive().problem(&host);
+            problem.expect("a power cut would make it old again").contains("has yet to record")
+        })
+        .await;
+        fs::remove_dir(&record).unwrap();
+        until("all is well", async || cell.is_well()).await;
+        assert_eq!(open_archive(root, 1, 0).comparers(), Comparers::All);
+    }));
+}
+
+#[test]
+fn an_accepted_loss_outlasts_the_disk_of_the_host_that_took_the_order() {
+    let root = tempfile::tempdir().unwrap();
+    settle(root.path());
+    let cell = Cell::idle(root.path(), [0, 1, 2].map(|index| open_archive(root.path(), index, 0)));
+    let (host, other) = (cell.host(0), cell.host(1));
+    finish(host.archive().write_off_everywhere(&host, &[NodeId(2)], &[], 1)).unwrap();
+    assert!(other.archive().may_have_last_copies(NodeId(0)));
+}
+
+#[test]
+fn a_founding_that_could_not_be_recorded_at_first_is_recorded_later() {
+    let root = tempfile::tempdir().unwrap();
+    let foundings = root.path().join("0/cells/0/foundings");
+    fs::create_dir_all(foundings.parent().unwrap()).unwrap();
+    fs::write(&foundings, "in the way").unwrap();
+    finish(Cell::run(root.path(), async |_| {
+        fs::remove_file(&foundings).unwrap();
+        until("it is recorded", async || foundings.join("0").exists()).await;
+    }));
+}
+
+#[test]
+fn an_empty_folder_beside_a_backup_that_nobody_knows_to_be_old_denies_no_replay() {
+    for emptied in [&["2"][..], &["2", "data-2"]] {
+        let root = tempfile::tempdir().unwrap();
+        let archives = suffer(root.path(), Harm { emptied, ..BACKUP_BESIDE_EMPTY_FOLDER });
+        finish(Cell::run_at_once(root.path(), archives, async |cell| {
+            let host = cell.host(2);
+            let waits = || host.archive().problem(&host).is_some_and(|it| it.contains("reboot"));
+            until("it asks for an order", async || waits() || cell.is_well()).await;
+            assert_nothing_is_denied_for_a_while(cell).await;
+            accept_archive(cell).await;
+        }));
+    }
+}
+
+/// A known bug: see `journal/bugs/an-empty-folder-trusted-a-rebooted-one.md`.
 #[test]
 #[should_panic(expected = "a replay is denied with no order")]
-fn an_empty_folder_beside_a_backup_that_nobody_knows_to_be_old_denies_no_replay() {
-    assert_no_replay_is_denied(Harm {
-        restored: &["1", "data-1"],
-        emptied: &["2"],
-        ..Harm::default()
-    });
+fn two_backups_that_nobody_knows_to_be_old_deny_no_replay() {
+    let root = tempfile::tempdir().unwrap();
+    let archives = suffer(root.path(), Harm { is_old: false, ..TWO_OLD_DISKS });
+    finish(Cell::run_with(root.path(), archives, assert_nothing_is_denied_for_a_while));
 }

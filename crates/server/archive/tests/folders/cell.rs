@@ -31,6 +31,8 @@ pub struct Cell {
     pub off: Mutex<BTreeSet<usize>>,
     /// Whether probes hang, with neither an answer nor an error.
     pub drops_probes: AtomicBool,
+    /// Each host that has told another that it has sent that one all that it should have, with that other.
+    pub vouchings: Mutex<BTreeSet<(usize, usize)>>,
 }
 
 /// The cell as one host sees it.
@@ -111,6 +113,12 @@ pub fn check_disk(archive: &Archive, hosts: &[u32], is_old: bool) {
 }
 
 impl Cell {
+    /// Its hosts answer calls, and do no work of their own.
+    pub fn idle(root: &Path, archives: [Archive; 3]) -> Cell {
+        let (silent, apart, off, drops_probes, vouchings) = Default::default();
+        Cell { root: root.into(), archives, silent, apart, off, drops_probes, vouchings }
+    }
+
     /// The other hosts show that this one's disk is old.
     pub fn expose(&self, index: usize) {
         check_disk(&self.archives[index], &[0, 1, 2], true);
@@ -118,6 +126,28 @@ impl Cell {
 
     pub async fn run(root: &Path, story: impl AsyncFnOnce(&Cell)) {
         Cell::run_with(root, [0, 1, 2].map(|index| open_archive(root, index, 0)), story).await;
+    }
+
+    /// Starts the hosts again with a retention of a second, and runs `story` once each has swept its folder.
+    pub async fn run_after_sweeps(root: &Path, story: impl AsyncFnOnce(&Cell)) {
+        let archives = [0, 1, 2].map(|index| {
+            let data = root.join(format!("data-{index}"));
+            let home = Home { cluster: "c1".into(), data, reserve_bytes: 0 };
+            Archive::new(open_store(root, index), home, Some(Duration::from_secs(1)))
+        });
+        let story = async |cell: &Cell| {
+            // A host has finished a sweep by the time that its next one deletes a stray file.
+            for _ in 0..2 {
+                let strays = [0, 1, 2].map(|index| root.join(format!("{index}/replays/0/stray")));
+                for stray in &strays {
+                    std::fs::create_dir_all(stray.parent().unwrap()).unwrap();
+                    std::fs::write(stray, "").unwrap();
+                }
+                until("they have swept", async || !strays.iter().any(|it| it.exists())).await;
+            }
+            story(cell).await;
+        };
+        Cell::run_with(root, archives, story).await;
     }
 
     /// Runs `story` once the hosts have compared clocks, which they must do before they store.
@@ -142,14 +172,7 @@ impl Cell {
         archives: [Archive; 3],
         story: impl AsyncFnOnce(&Cell),
     ) {
-        let cell = &Cell {
-            root: root.into(),
-            archives,
-            silent: Mutex::default(),
-            apart: Mutex::default(),
-            off: Mutex::default(),
-            drops_probes: false.into(),
-        };
+        let cell = &Cell::idle(root, archives);
         let hosts = [0, 1, 2].map(|index| cell.host(index));
         tokio::select! {
             biased;
@@ -240,7 +263,12 @@ impl ironfield_server_archive::Cell for Host<'_> {
         if self.cell.drops_probes.load(Relaxed) {
             std::future::pending::<()>().await;
         }
-        Ok(self.reach(host)?.answer_probe(probe))
+        let epoch = json!(probe)["epoch"].take();
+        let answer = self.reach(host)?.answer_probe(probe);
+        if json!(answer)["is_whole"] == true && json!(answer)["checked_against"] == epoch {
+            self.cell.vouchings.lock().unwrap().insert((host.0 as usize, self.index));
+        }
+        Ok(answer)
     }
 
     async fn whereabouts(&self, host: NodeId, inquiry: Inquiry) -> Result<Whereabouts> {

@@ -5,6 +5,7 @@ use ironfield_protocol::api::{FeedEvent, MatchStatus, Phase};
 use ironfield_protocol::{CellId, CutOff, CutOffReason};
 use ironfield_server_archive::{Batch, Blob, Lookup, Name, Part, read_json};
 use std::fs;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 fn prefix(turns: u32, reason: CutOffReason) -> (MatchStatus, Blob) {
     let (mut status, replay) = version(turns);
@@ -135,6 +136,40 @@ async fn a_cut_off_is_copied_to_a_host_that_missed_it_and_mended_when_it_is_wron
             assert_eq!(served(&host).await, Lookup::Found((Phase::CutOff, 5)));
             until("the copy is mended", is_good).await;
         }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn nothing_expires_before_a_cut_off_that_it_outranks() {
+    let root = tempfile::tempdir().unwrap();
+    let root = root.path();
+    let [result, long, short] =
+        [[Name::Replay(ID), Name::Status(ID)], Name::of_cut_off(ID, 9), Name::of_cut_off(ID, 5)];
+    let set_date = |cell: &Cell, date| {
+        for path in [1, 2].iter().flat_map(|&it| short.map(|name| cell.host(it).path(name))) {
+            fs::File::open(path).unwrap().set_modified(date).unwrap();
+        }
+    };
+    Cell::run(root, async |cell| {
+        cell.silent.lock().unwrap().insert(0);
+        cut(&cell.host(1), 5).await.unwrap();
+        cut(&cell.host(1), 9).await.unwrap();
+        cell.host(1).add(12).await.unwrap();
+        set_date(cell, SystemTime::now() + Duration::from_secs(3600));
+    })
+    .await;
+    Cell::run_after_sweeps(root, async |cell| {
+        assert_eq!(served(&cell.host(0)).await, Lookup::Found((Phase::Ended, 12)));
+        assert!(cell.host(1).path(long[1]).exists());
+        until("host 0 has its copies", async || cell.is_well()).await;
+        set_date(cell, UNIX_EPOCH);
+        for name in short {
+            fs::File::open(cell.host(0).path(name)).unwrap().set_modified(UNIX_EPOCH).unwrap();
+        }
+        let is_left = |&name: &Name| (0..3).any(|index| cell.host(index).path(name).exists());
+        until("all have expired", async || ![result, long, short].concat().iter().any(is_left))
+            .await;
     })
     .await;
 }

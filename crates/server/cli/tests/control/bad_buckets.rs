@@ -76,3 +76,20 @@ fn nothing_is_stored_in_a_bucket_that_ignores_the_condition_on_a_write() {
         assert!(written.iter().all(|line| line.contains("/tokens/")), "{written:?}");
     }
 }
+
+#[test]
+fn an_error_does_not_pass_for_a_buckets_refusal_to_replace_an_object() {
+    let (is_taken, is_failing) = (Mutex::new(false), Arc::new(Mutex::new(true)));
+    let fails = is_failing.clone();
+    let lab = cell_on(move |line| match line.split(' ').next() {
+        Some("PUT") if !line.contains("partNumber") => {
+            (if std::mem::replace(&mut is_taken.lock().unwrap(), true) { 412 } else { 200 }, "")
+        }
+        Some("POST") if *fails.lock().unwrap() => (503, "<Error><Code>SlowDown</Code></Error>"),
+        Some("GET") => (404, ""),
+        _ => (200, "<Result><UploadId>1</UploadId><ETag>1</ETag></Result>"),
+    });
+    lab.await_problem(1, "SlowDown");
+    *is_failing.lock().unwrap() = false;
+    lab.await_problem(1, "ignores the condition `If-None-Match`");
+}

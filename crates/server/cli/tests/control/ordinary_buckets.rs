@@ -109,15 +109,53 @@ fn a_bucket_that_is_emptied_slowly_does_not_pass_for_one_with_a_lifecycle_rule()
     (1..=3).for_each(|it| lab.await_problem(1, &format!("Host {it} does not find the cell's")));
     assert_eq!(lab.api(1).call(&format!("GET /v1/matches/{id}/replay")).status, 503);
     lab.run_ok(2, "admin accept-archive");
-    let after = archive_a_match(&lab, "after");
-    // If one host announced both, its new batch names the lost one. Accepting a move accepts no such gap.
-    if bucket.keys("feed/").iter().any(|it| it.ends_with("/1.json")) {
-        until("the gap is accepted", || {
-            assert_eq!(catch_up(&lab, String::new()), None);
-            lab.run(2, "admin accept-archive").status.success().then_some(())
-        });
+    follow(&lab.api(2), &mut String::new(), result_of(archive_a_match(&lab, "after")));
+}
+
+#[test]
+fn a_bucket_that_is_emptied_across_a_restart_denies_nothing_and_one_order_accepts_that() {
+    let (mut lab, bucket) = cell_on_seaweed("");
+    let id = archive_a_match(&lab, "first");
+    lab.await_members(1, 3);
+    bucket.delete("cells/");
+    until("the mark is put back", || bucket.keys("cells/0/mark").pop());
+    (1..=3).for_each(|host| lab.kill(host));
+    (1..=3).for_each(|host| lab.start(host));
+    lab.await_members(1, 3);
+    // With more matches than hosts, some host announces one before the loss and one after it.
+    ["a", "b", "c", "d"].into_iter().for_each(|label| _ = archive_a_match(&lab, label));
+    ["feed/", "index/", "replays/"].into_iter().for_each(|it| bucket.delete(it));
+    for host in 1..=3 {
+        assert_eq!(lab.api(host).call(&format!("GET /v1/matches/{id}")).status, 503);
     }
-    follow(&lab.api(2), &mut String::new(), result_of(after));
+    (1..=3).for_each(|it| lab.await_problem(1, &format!("Host {it} does not find the cell's")));
+    lab.run_ok(2, "admin accept-archive");
+    for id in ["e", "f", "g", "h"].map(|label| archive_a_match(&lab, label)) {
+        follow(&lab.api(3), &mut String::new(), result_of(id));
+    }
+    until("the feed has an end", || catch_up(&lab, String::new()));
+    lab.await_members(1, 3);
+}
+
+#[test]
+fn a_batch_from_after_a_bucket_was_emptied_does_not_bring_its_mark_back() {
+    let (lab, bucket) = cell_on_seaweed("");
+    let api = lab.api(1);
+    let ids = ["a", "b", "c"].map(|label| api.create_running(label));
+    bucket.delete("cells/");
+    ids.iter().for_each(|id| drop(api.call(&format!("POST /v1/matches/{id}/end")).bytes()));
+    (1..=3).for_each(|it| lab.await_problem(1, &format!("Host {it} does not find the cell's")));
+    assert_eq!(bucket.keys("cells/0/mark"), [""; 0]);
+}
+
+#[test]
+fn the_feed_has_an_end_again_once_an_emptied_bucket_is_accepted() {
+    let (lab, bucket) = cell_on_seaweed("");
+    archive_a_match(&lab, "lost");
+    ["replays/", "feed/", "cells/"].into_iter().for_each(|it| bucket.delete(it));
+    (1..=3).for_each(|it| lab.await_problem(1, &format!("Host {it} does not find the cell's")));
+    lab.run_ok(2, "admin accept-archive");
+    until("the feed has an end", || catch_up(&lab, String::new()));
 }
 
 #[test]

@@ -125,6 +125,70 @@ fn a_search_is_incomplete_while_a_groups_hosts_are_silent_or_have_forgotten_it()
 }
 
 #[test]
+fn a_search_is_incomplete_while_a_group_may_be_gone_without_a_trace() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    lab.api(1).create_running("lost");
+    (1..=3).for_each(|host| lab.kill(host));
+    (1..=3).for_each(|host| fs::remove_dir_all(lab.path(&format!("data-{host}"))).unwrap());
+    (1..=3).for_each(|host| lab.start(host));
+    lab.await_members(1, 3);
+    assert_is_never_denied(&lab.api(1), "label=lost");
+    assert!(lab.run_ok(1, "admin health").contains("accept-damage --untraced"));
+    lab.run_ok(2, "admin accept-damage --untraced");
+    assert_eq!(labels(&lab.api(1), "label=lost"), [""; 0]);
+}
+
+#[test]
+fn a_player_is_found_whose_id_begins_with_a_spacing_accent() {
+    let lab = Lab::new(false).with_cell("");
+    lab.api(1).create("k", json!({ "label": "accents", "players": ["´ann", "￣ω￣"] }));
+    for query in ["player=´ann", "player=+￣ω￣", "from=1773446460.645838"] {
+        assert_eq!(labels(&lab.api(1), query), ["accents"], "{query}");
+    }
+}
+
+#[test]
+fn the_matches_in_a_shared_folder_are_found_once_the_hosts_that_wrote_them_have_left() {
+    let flags = format!("{HASTY} --archive shared");
+    let mut lab = Lab::new(false).with_cell(&flags);
+    let id = lab.api(1).create_running("early");
+    for host in 4..=6 {
+        lab.plan(host, "host", &format!("{flags} {}", lab.as_peer(1)));
+        lab.start(host);
+    }
+    (1..=6).for_each(|host| lab.await_members(host, 6));
+    assert_eq!(labels(&lab.api(1), ""), ["early"]);
+    let writers = crate::archive::end(&lab.api(1), id).replicas;
+    lab.api(1).status_once(id, |status| status.replicas.is_empty());
+    let stays = (1..=6).find(|&host| writers.iter().all(|it| it.0 != host)).unwrap();
+    for (writer, left) in writers.into_iter().zip([5, 4, 3]) {
+        lab.run_ok(stays, &format!("admin decommission {writer}"));
+        lab.kill(writer.0);
+        lab.await_members(stays, left);
+    }
+    assert_eq!(labels(&lab.api(stays), ""), ["early"]);
+}
+
+#[test]
+fn health_names_a_status_that_cannot_be_indexed_until_it_is_restored() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let _s3 = start_s3(&lab, address);
+    let mut lab = lab.with_cell(IN_BUCKET);
+    let id = stop_after_a_match(&mut lab).id;
+    let path = lab.path(&format!("s3/bucket/replays/0/{}/{id}.json", id.group()));
+    let status = fs::read(&path).unwrap();
+    fs::write(&path, "rot").unwrap();
+    fs::remove_dir_all(lab.path("s3/bucket/index")).ok();
+    (1..=3).for_each(|host| lab.start(host));
+    assert_is_never_denied(&lab.api(2), "");
+    lab.await_problem(2, &format!("{id}.json"));
+    fs::write(&path, status).unwrap();
+    assert_eq!(labels(&lab.api(2), ""), ["new"]);
+    lab.await_members(2, 3);
+}
+
+#[test]
 fn a_search_is_incomplete_until_a_match_that_was_cut_off_is_archived() {
     let mut lab = Lab::new(false);
     let address = plan_s3(&mut lab);
@@ -211,4 +275,16 @@ fn matches_from_before_the_index_are_found_in_a_bucket_and_damage_to_it_hides_no
     write_old_matches(status, |_| vec![lab.path("s3/bucket")]);
     fs::remove_dir_all(&index).ok();
     old_matches_are_found(lab, &[&index]);
+}
+
+#[test]
+fn a_match_that_was_archived_long_after_its_end_is_found_for_as_long_as_it_is_kept() {
+    let mut lab = Lab::new(false).with_cell(&format!("{HASTY} --retention-days=30"));
+    let status = stop_after_a_match(&mut lab);
+    write_old_matches(status, |it| {
+        (1..=3).filter(|_| it == 7).map(|host| folder(&lab, host)).collect()
+    });
+    (1..=3).for_each(|host| lab.start(host));
+    lab.await_members(2, 3);
+    assert_eq!(labels(&lab.api(2), "player=p7"), ["old-7"]);
 }
