@@ -93,6 +93,7 @@ impl Host {
             founding,
             tombstones_last_shared: 0,
             seals_seen: 0,
+            sealed_in_archive: Default::default(),
             periodic,
             logged_matches: LoggedMatches::default(),
             unsaved_orders: Vec::new(),

@@ -19,6 +19,7 @@ mod salvage;
 pub mod survey;
 pub mod transfers;
 
+use crate::cell::formats;
 use crate::context::Context;
 use crate::ids::SegmentId;
 use crate::raft::log::{Image, Log};
@@ -51,9 +52,6 @@ const TRANSFER_TIMEOUT_MAX: Duration = Duration::from_secs(8);
 /// If the disks are backups, the next terms may have been used. Terms name entries and segments, which may
 /// be left on a host that is absent or has lost its log. So a replica that holds skips a random number of them.
 const TERMS_SKIPPED_MAX: u64 = 1 << 20;
-
-/// A host that is dead, or whose disk is full, keeps the cell in format 1, and must not stop its matches too.
-const HOLDS_AWAITED_FOR: Duration = Duration::from_secs(8);
 
 const NUDGE_EVERY: Duration = Duration::from_millis(500);
 const WARN_EVERY: Duration = Duration::from_secs(10);
@@ -115,7 +113,6 @@ pub struct Recovery {
     caveats: Caveats,
     /// Whether this host is no member of the best log that a complete survey has approved.
     is_left_out: bool,
-    holds_awaited_until: Option<Time>,
     step: Step,
     waiting_for: BTreeSet<NodeId>,
     timeout: Duration,
@@ -181,7 +178,6 @@ impl Recovery {
             only_fell_behind: false,
             caveats: Caveats::default(),
             is_left_out: false,
-            holds_awaited_until: None,
             step: Step::asking(cx.now),
             waiting_for: BTreeSet::new(),
             timeout: TRANSFER_TIMEOUT_MIN,
@@ -411,12 +407,17 @@ impl Recovery {
     }
 
     /// Whether the group would hold but for format 1, which the cell may be about to leave. That is so on
-    /// backups from before an upgrade.
-    fn waits_for_holds(&mut self, survey: &Survey, cx: &Context) -> bool {
-        Needs::<2>::met_by(cx.formats.in_use).is_none()
+    /// backups from before an upgrade. A silent host keeps the cell there until its loss is accepted.
+    fn waits_for_holds(&mut self, survey: &Survey, cx: &mut Context) -> bool {
+        let waits = Needs::<2>::met_by(cx.formats.in_use).is_none()
             && survey.best().is_some_and(|best| !survey.is_vouched_for(best))
-            && cx.formats.may_reach(Format(2), &cx.cell, cx.me())
-            && cx.now < *self.holds_awaited_until.get_or_insert(cx.now + HOLDS_AWAITED_FOR)
+            && cx.formats.may_reach(Format(2), &cx.cell, cx.me());
+        if waits {
+            let is_silent = |&host: &NodeId| cx.cell.is_silent(cx.now, host);
+            self.waiting_for = formats::awaited(&cx.cell).filter(is_silent).collect();
+            self.ask(cx);
+        }
+        waits
     }
 
     /// Decides which log to go on from. Returns false if this host has no part in the group.

@@ -9,8 +9,14 @@
 use ironfield_protocol::SeatSet;
 use ironfield_protocol::limits::SMALL_MATCH_SEATS;
 use ironfield_protocol::turn::EndReason;
+use std::time::Duration;
+
+/// The longest that a match spends ending, measured in turns. It bounds the wait for final hashes,
+/// which each new leader would otherwise begin again.
+pub(crate) const ENDING_MAX: Duration = Duration::from_secs(5);
 
 /// What the rules know about a match.
+#[derive(Default)]
 pub(crate) struct Standing {
     pub seats: u8,
     pub is_end_requested: bool,

@@ -58,7 +58,8 @@ impl From<Refusal> for Error {
                 ProblemCode::Unavailable
             }
             Refusal::LoadingInterrupted | Refusal::Disbanded(_) => ProblemCode::Unavailable,
-            Refusal::TurnsLost => ProblemCode::Conflict,
+            Refusal::MayBeLost(_) => ProblemCode::Unavailable,
+            Refusal::TurnsLost | Refusal::Sealed(_) => ProblemCode::Conflict,
             Refusal::Full => ProblemCode::Overloaded,
             Refusal::NoSuchMatch => ProblemCode::NotFound,
             Refusal::Archived | Refusal::NotEnded | Refusal::KeyReused => ProblemCode::Conflict,

@@ -34,9 +34,9 @@ impl Rpc for Officiate {
 pub async fn at_leader(node: &Node, id: MatchId, order: Order) -> Result<Reply> {
     match AtLeader(Call::Officiate(id, order)).handle(node).await? {
         // Its replicas have forgotten it, but the archive may still know that it is over.
-        Err(Refusal::NoSuchMatch | Refusal::NoTrace(_)) => {
-            Inspect(id).handle(node).await.and(Err(Refusal::Archived.into()))
-        }
+        Err(
+            Refusal::NoSuchMatch | Refusal::NoTrace(_) | Refusal::Sealed(_) | Refusal::MayBeLost(_),
+        ) => Inspect(id).handle(node).await.and(Err(Refusal::Archived.into())),
         answer => Ok(answer?),
     }
 }

@@ -214,6 +214,16 @@ pub enum Refusal {
         "the match is held until its players have confirmed its turns, as after a power cut; ask again"
     )]
     Held(Needs<2>),
+    /// No replica of the match's sealed group knows it. This stands only if the archive lacks it too.
+    #[error(
+        "the match's group was sealed, and no disk or archive has the match: unless it has expired, it was cut off, and none of its turns was kept"
+    )]
+    Sealed(Needs<3>),
+    /// The match's group does not know it, but has had a hold. This stands only if the archive lacks it too.
+    #[error(
+        "no disk or archive has the match, but its hosts have all restarted, and cannot rule out that they are on backups from before it was created"
+    )]
+    MayBeLost(Needs<3>),
 }
 
 /// Where the turns of an ended match are: first its block in each of `segments` on this host, then
@@ -342,7 +352,7 @@ pub struct GroupView {
     pub recent_elections: u32,
     /// Whether the group has stopped: a part of its log may be on no disk, or most of its voters are lost.
     pub log_lost: bool,
-    /// If it has, the matches that this replica knows.
+    /// If it has no leader, the matches that this replica knows.
     #[serde(default, with = "OptionalSince::<2>")]
     pub stopped_matches: Vec<MatchId>,
     /// Only builds of format 1 set this.

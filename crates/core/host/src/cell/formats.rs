@@ -156,7 +156,7 @@ impl Formats {
 
 /// The other hosts that must speak a format before it is used. One that is lost, or that has never run
 /// in a founded cell, has no disk that counts.
-fn awaited(cell: &Cell) -> impl Iterator<Item = NodeId> {
+pub fn awaited(cell: &Cell) -> impl Iterator<Item = NodeId> {
     let Register { key_group, incarnations, .. } = &cell.register;
     cell.others()
         .filter(move |&it| !cell.is_lost(it) && (key_group.is_none() || incarnations.has(it)))

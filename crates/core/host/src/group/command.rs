@@ -1,7 +1,7 @@
 //! The commands that a leader puts in its group's log.
 
 use crate::api::keys::{KeyRequest, OtherKeys};
-use crate::group::hold::{Claims, Hold, KnownTurns};
+use crate::group::hold::{Claims, Hold, KnownTurns, Waited};
 use crate::ids::SegmentNumber;
 use ironfield_protocol::api::ArchivedSnapshot;
 use ironfield_protocol::format::{Needs, REHEARSAL, Since};
@@ -92,6 +92,10 @@ pub enum Command<'a> {
     FinishFork(Needs<2>, MatchId, Option<Box<ArchivedSnapshot>>),
     /// Notes the cells that hold no key which has bypassed this one.
     Clear(Needs<2>, KeyRequest, BTreeSet<CellId>),
+    /// How long a held room has waited so far.
+    Waited(Needs<3>, MatchId, Waited),
+    /// Cuts a room off for these claims, unless it has closed a turn since its hold.
+    CutOffLate(Needs<3>, MatchId, Claims),
     /// Increments a counter in the state. It is proposed only in the rehearsal of an upgrade, where
     /// it stands for a new kind of command.
     Rehearse(Needs<REHEARSAL>),

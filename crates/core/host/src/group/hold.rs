@@ -4,9 +4,12 @@
 //! logs a hold (`due_hold.rs`), and each live room then closes no turn until its players have been
 //! heard (`leader/hearing.rs`).
 
+use ironfield_core_room::Room;
+use ironfield_protocol::format::Since;
 use ironfield_protocol::{Link, MatchId, Seat, SeatSet, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// A seat confirms a log if it lacks no more than this many seconds of its turns.
 const CONFIRMS_WITHIN_S: TurnNumber = 3;
@@ -30,6 +33,23 @@ pub struct Held {
     /// leader's, whose place others took in a history that is lost. They count only if it plays on.
     pub known_turns: TurnNumber,
     pub claims: Claims,
+    #[serde(default, with = "Since::<3>")]
+    pub waited: Waited,
+}
+
+/// For how long a held room's leaders have listened for its players.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Waited {
+    pub in_all: Duration,
+    /// The part of that time in which the others could object to a seat that had confirmed the log.
+    pub for_objections: Duration,
+}
+
+/// A hold that has let its room go on. A claim still counts while the room has just these `turns`, as in a pause.
+#[derive(Clone, Debug, Serialize, Deserialize, PartialEq, Eq)]
+pub struct Lifted {
+    pub turns: TurnNumber,
+    pub held: Held,
 }
 
 /// What a held room has heard from its players and their edges.
@@ -51,26 +71,33 @@ pub enum Place {
     /// It has had a turn which the log lacks.
     Ahead,
     AtTheEnd,
-    /// It is further back, or starts from a snapshot, and so knows nothing of the log's end.
+    /// It says nothing of the log's end. It is further back, starts from a snapshot, gives no link for a turn
+    /// in doubt, or claims what the known turns rule out.
     Behind,
 }
 
 impl Place {
-    /// The place of a seat that needs `next_turn`, and whose last turn has this `link`, in a log of
-    /// `turns` that ends with `last_links`.
+    /// The place of a seat that needs `next_turn`, and whose last turn has this `link`, in a room
+    /// whose log ends with `last_links`.
     pub fn of(
         next_turn: Option<TurnNumber>,
         link: Option<Link>,
-        turns: TurnNumber,
+        room: &Room,
+        known_turns: TurnNumber,
         last_links: &[Link],
-        turn_hz: u8,
     ) -> Place {
-        let Some(next_turn) = next_turn else { return Place::Behind };
-        let Some(lacks) = turns.checked_sub(next_turn) else { return Place::Ahead };
-        match link.zip(last_links.iter().nth_back(lacks as usize)) {
-            Some((theirs, &ours)) if theirs != ours => Place::Ahead,
-            _ if lacks <= CONFIRMS_WITHIN_S * TurnNumber::from(turn_hz) => Place::AtTheEnd,
-            _ => Place::Behind,
+        let Some(next_turn) = next_turn.filter(|&it| it <= room.turns_max(known_turns)) else {
+            return Place::Behind;
+        };
+        let Some(lacks) = room.turns().checked_sub(next_turn) else { return Place::Ahead };
+        let is_in_doubt = next_turn > known_turns;
+        let ours = last_links.iter().nth_back(lacks as usize);
+        match link.zip(ours).map(|(theirs, &ours)| theirs == ours) {
+            Some(false) if is_in_doubt => Place::Ahead,
+            Some(false) => Place::Behind,
+            _ if lacks > CONFIRMS_WITHIN_S * TurnNumber::from(room.spec().turn_hz) => Place::Behind,
+            None if is_in_doubt => Place::Behind,
+            _ => Place::AtTheEnd,
         }
     }
 }

@@ -37,13 +37,14 @@ pub struct Sealed {
 impl Sealed {
     pub fn new(id: GroupId, log: Log, cx: &mut Context) -> Result<Sealed, Unreadable> {
         let (mut state, made) = replay(id, &log, log.hard_state.commit, cx.formats.newest)?;
-        // A later match may have been given to its players too. Any history agrees with none of its turns.
+        // A later match may have been given to its players too. Its recorded turns are the same in any history.
         for entry in log.after(log.hard_state.commit) {
-            if let Body::Command(command) = &entry.body
-                && let Ok((format, create @ Command::Create { .. })) =
-                    cx.formats.newest.read_tagged(command)
+            if let Body::Command(encoded) = &entry.body
+                && let Ok((format, command)) = cx.formats.newest.read_tagged(encoded)
+                && let Command::Create { .. } | Command::Preload { .. } | Command::FinishFork(..) =
+                    command
             {
-                _ = format.scope(|| state.apply(create, command, |_, _| {}));
+                _ = format.scope(|| state.apply(command, encoded, |_, _| {}));
             }
         }
         state.seal();

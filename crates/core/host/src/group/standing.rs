@@ -1,8 +1,9 @@
 //! Whether a match may go on, is held or is over, and which of its turns may be served.
 
-use crate::group::hold::{Claims, Held, KnownTurns};
+use crate::group::hold::{Claims, Held, KnownTurns, Lifted, Waited};
 use crate::group::state::Hosted;
 use ironfield_protocol::api::Phase;
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::{CutOff, CutOffReason, SeatSet, TurnNumber};
 
 impl Hosted {
@@ -42,7 +43,19 @@ impl Hosted {
         let known_turns = known_turns.unwrap_or(0).min(self.turns_served());
         let Held { claims, .. } = self.held.take().unwrap_or_default();
         let claims = Claims { attached: SeatSet::EMPTY, confirming: SeatSet::EMPTY, ..claims };
-        self.held = Some(Held { known_turns, claims });
+        self.held = Some(Held { known_turns, claims, waited: Waited::default() });
+    }
+
+    /// Lets a held room go on.
+    pub(super) fn play_on(&mut self) {
+        let held = self.held.take().filter(|_| Needs::<3>::met_by_scope().is_some());
+        self.lifted = held.map(|held| Box::new(Lifted { turns: self.room.turns(), held }));
+    }
+
+    /// The hold that has let the room go on, if that has closed no turn since.
+    pub fn lifted_hold(&self) -> Option<&Held> {
+        let lifted = self.lifted.as_ref().filter(|it| it.turns == self.room.turns())?;
+        self.may_go_on().then_some(&lifted.held)
     }
 
     /// Cuts the match off at the turns that it may serve, unless it is over.

@@ -12,6 +12,9 @@ const MARK_BYTES: usize = 3;
 /// For how long a group may have gone on after a backup, for its ids to be recognised.
 const BACKUP_AGE_HOURS_MAX: u32 = 31 * 24;
 
+/// How far back an id's mark is looked for. Each hour costs a hash, and is a chance to mistake a mark.
+const WHOLE_HOURS_MAX: usize = 100 * 24;
+
 /// The id of a group's latest hold, and one hour of the group's age.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Vintage {
@@ -36,6 +39,22 @@ impl Vintage {
     pub fn is_recent(self, id: MatchId) -> bool {
         let before = Vintage { hour: self.hour.saturating_sub(1), ..self };
         self.marked(id) == id || before.marked(id) == id
+    }
+
+    /// The vintages in which the group has lost no match, newest first, if this is its present one and its holds
+    /// have `ended` those. The last two hours before a hold are not among them.
+    pub fn whole_ones(
+        self,
+        ended: impl DoubleEndedIterator<Item = Vintage> + Clone,
+    ) -> impl Iterator<Item = Vintage> {
+        let starts = ended.clone().rev().map(|it| it.hour).chain([0]);
+        let earlier = ended.rev().map(|it| (it.hold, it.hour.saturating_sub(1)));
+        let spans = [(self.hold, self.hour + 1)].into_iter().chain(earlier).zip(starts);
+        spans
+            .flat_map(|((hold, end), start)| {
+                (start..end).rev().map(move |hour| Vintage { hold, hour })
+            })
+            .take(WHOLE_HOURS_MAX)
     }
 
     /// Whether the id is recent, or was given out in a later hour, with no hold in between.

@@ -4,6 +4,7 @@ use crate::api::call::{Call, CallId, Refusal, Reply};
 use crate::cell::placement;
 use crate::host::state::Host;
 use ironfield_protocol::GroupId;
+use ironfield_protocol::format::Needs;
 
 impl Host {
     pub(super) fn on_call(&mut self, id: CallId, call: Call) {
@@ -26,6 +27,9 @@ impl Host {
             | Call::Recording(room) => match cx.cell.is_sealed(room.group()) {
                 true => Err(match (self.refuse_for_sealed(room.group(), Some(room)), call) {
                     (Refusal::NoSuchMatch, Call::Preload { .. }) => Refusal::LoadingInterrupted,
+                    (Refusal::NoSuchMatch, call) if !matches!(call, Call::Create { .. }) => {
+                        Needs::met_by(self.format()).map_or(Refusal::NoSuchMatch, Refusal::Sealed)
+                    }
                     (refusal, _) => refusal,
                 }),
                 false => return self.call_group(room.group(), id, call),

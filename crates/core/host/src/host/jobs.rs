@@ -67,7 +67,9 @@ impl Host {
             }
             Done::ArchiveAnswered { room, term, answer } => {
                 cx.pending.finish_archiving(room);
-                if let Some(Replica::Active(group)) = self.replicas.wake(room.group())
+                if cx.cell.is_sealed(room.group()) {
+                    self.sealed_in_archive.insert(room, (answer, cx.now));
+                } else if let Some(Replica::Active(group)) = self.replicas.wake(room.group())
                     && group.consensus.term() == term
                     && let Some(mut leading) = group.leading(cx)
                 {

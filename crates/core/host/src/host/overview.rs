@@ -91,7 +91,12 @@ impl Host {
 
     pub(super) fn overview(&mut self) -> Overview {
         let (cx, replicas, counts) = (&self.cx, &self.replicas, &mut self.logged_matches);
-        counts.0.retain(|&id, _| matches!(replicas.get(id), Some(Replica::Recovering(_))));
+        let is_leaderless = |id| cx.cell.announcement(cx.now, id).is_none();
+        counts.0.retain(|&id, _| {
+            replicas
+                .get(id)
+                .is_some_and(|it| matches!(it, Replica::Recovering(_)) || is_leaderless(id))
+        });
         let mut replays_left = REPLAYS_MAX;
         let view = |(id, replica): (GroupId, &Replica)| {
             let mut view = match replica {
@@ -112,7 +117,9 @@ impl Host {
                 Replica::Sealed(_) => return None,
             };
             view.log_lost = replica.has_stopped(id, cx);
-            if let Some(log) = replica.log().filter(|_| view.log_lost) {
+            // Only the replicas that have no log may know that the group has stopped.
+            if let Some(log) = replica.log().filter(|_| view.leader.is_none() || is_leaderless(id))
+            {
                 view.stopped_matches.extend(&counts.of(id, log).rooms);
             }
             Some(view)

@@ -10,10 +10,15 @@ use crate::host::periodic::ORPHANS_KEPT_FOR;
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::ids::EdgeId;
+use crate::interface::InArchive;
 use crate::wire::PeerMessage;
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::{FeedCloseReason, ToEdge};
 use ironfield_protocol::{GroupId, MatchId, TurnNumber};
+use std::time::Duration;
+
+/// For how long the archive's answer about a sealed group's match serves for its clients.
+const ARCHIVE_ANSWER_KEPT_FOR: Duration = Duration::from_secs(30);
 
 impl Host {
     /// Seals a group whose replica here has stopped, unless it has had a leader since the term `as_of`.
@@ -102,8 +107,11 @@ impl Host {
     pub(super) fn on_sealed_group_sought(&mut self, edge: EdgeId, group: GroupId) {
         match self.replicas.get(group).and_then(Replica::sealed) {
             Some(sealed) => self.cx.out.edge(edge, &ToEdge::Leads { group, term: sealed.rank() }),
-            None if self.refuse_for_sealed(group, None) == Refusal::NoSuchMatch => {
-                self.cx.out.edge(edge, &ToEdge::Disbanded { group });
+            // An edge opens feeds only at a leader, so one host stands in for the replicas.
+            None if self.refuse_for_sealed(group, None) == Refusal::NoSuchMatch
+                && self.cx.cell.hosts_not_lost().next() == Some(self.cx.me()) =>
+            {
+                self.cx.out.edge(edge, &ToEdge::Leads { group, term: rank(0) });
             }
             None => {}
         }
@@ -116,10 +124,28 @@ impl Host {
         let state = sealed.filter(|it| !it.must_defer(&self.cx)).map(|it| &it.state);
         let why = match (state.filter(|state| state.find(room).is_ok()), refusal) {
             (Some(state), _) => return ended_feeds::open(feed, room, from, state, &mut self.cx),
-            (_, Refusal::NoSuchMatch | Refusal::Archived) => FeedCloseReason::NoSuchMatch,
+            (_, Refusal::NoSuchMatch) => return self.refuse_feed_of_unknown_match(feed, room),
+            (_, Refusal::Archived) => FeedCloseReason::NoSuchMatch,
             _ => FeedCloseReason::NotLeader { hint: None },
         };
         self.cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why });
+    }
+
+    /// Answers for a sealed group's match that no replica knows. Its client has a ticket, so it was created, and
+    /// has been cut off with no turns unless the archive has it.
+    fn refuse_feed_of_unknown_match(&mut self, Feed { edge, id: feed }: Feed, room: MatchId) {
+        let cx = &mut self.cx;
+        self.sealed_in_archive.retain(|_, &mut (_, at)| cx.now - at < ARCHIVE_ANSWER_KEPT_FOR);
+        let in_archive = self.sealed_in_archive.get(&room).map_or(InArchive::Unknown, |it| it.0);
+        let answer = match (in_archive, Needs::met_by(cx.out.edge_format(edge))) {
+            (InArchive::Unknown, _) => {
+                cx.ask_archive(room, rank(0));
+                ToEdge::Closed { feed, why: FeedCloseReason::NotLeader { hint: None } }
+            }
+            (InArchive::No, Some(needs)) => ToEdge::CutOff { needs, feed, turns: 0 },
+            _ => ToEdge::Closed { feed, why: FeedCloseReason::NoSuchMatch },
+        };
+        cx.out.edge(edge, &answer);
     }
 }
 

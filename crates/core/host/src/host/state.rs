@@ -4,6 +4,7 @@ use crate::api::call::{CallId, Refusal};
 use crate::context::Context;
 use crate::host::replicas::Replicas;
 use crate::ids::BatchNumber;
+use crate::interface::InArchive;
 use crate::raft::position::Position;
 use ironfield_protocol::{FoundingId, GroupId, MatchId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -21,6 +22,8 @@ pub struct Host {
     pub(super) tombstones_last_shared: u64,
     /// How many sealed groups the register named when this host last looked.
     pub(super) seals_seen: usize,
+    /// What the archive has said of matches that those groups do not know, and when.
+    pub(super) sealed_in_archive: BTreeMap<MatchId, (InArchive, Time)>,
     pub(super) periodic: PeriodicTasks,
     pub(super) logged_matches: LoggedMatches,
     pub(super) unsaved_orders: Vec<UnsavedOrder>,

@@ -179,7 +179,8 @@ impl Leading<'_> {
         if self.leader.waiters.len() >= WAITERS_MAX {
             return close(feed, FeedCloseReason::Overloaded, self.cx);
         }
-        let is_lost = self.state.may_have_lost(id);
+        // A ticket proves that the match was created.
+        let is_lost = self.state.cannot_deny(id);
         if is_lost && !self.is_known_to_be_unarchived(id) {
             return close(feed, FeedCloseReason::NotLeader { hint: None }, self.cx);
         }
@@ -307,7 +308,10 @@ impl Leading<'_> {
 
     /// The answer to `operation`, or `None` if the match has yet to end.
     fn reply_to(&self, operation: &Operation) -> Result<Option<Reply>, Refusal> {
-        let find = |id| self.state.find(id).map(|(_, hosted)| hosted);
+        let find = |id| match Needs::met_by(self.cx.formats.in_use) {
+            Some(needs) if self.state.cannot_deny(id) => Err(Refusal::MayBeLost(needs)),
+            _ => self.state.find(id).map(|(_, hosted)| hosted),
+        };
         let status = |hosted| Reply::Status(Box::new(self.status(hosted)));
         Ok(Some(match *operation {
             Operation::Status(id) => match find(id)? {

@@ -1,19 +1,21 @@
 //! Decides whether a held room plays on or is cut off.
 //!
-//! The claims are logged, so they outlast this leader. Its timers do not, so a change of leader can
-//! put a verdict off but never bring one forward.
+//! The claims and the time that has passed are logged, so they outlast this leader.
 
-use crate::group::hold::Claims;
+use crate::group::hold::{Claims, Held, Waited};
 use crate::interface::InArchive;
 use ironfield_core_room::Room;
-use ironfield_protocol::{CutOffReason, Time};
+use ironfield_protocol::{CutOffReason, SeatSet, Time};
 use std::time::Duration;
 
 /// How long the other seats have to object, once one has confirmed the log or if none need do so.
 const OBJECTIONS_WITHIN: Duration = Duration::from_secs(30);
 
-/// How long a room waits for a confirming seat.
-const UNCONFIRMED_FOR_MAX: Duration = Duration::from_secs(600);
+/// How often the time is logged. A change of leader forgets no more than this much of it.
+const LOG_TIME_EVERY: Duration = Duration::from_secs(2);
+
+/// How long a room waits for a confirming seat, or for one without which it would end.
+const HELD_FOR_MAX: Duration = Duration::from_secs(600);
 
 /// How long a room that will be cut off still hears its other seats. The league needs their claims to
 /// tell a loss from a lie.
@@ -35,8 +37,12 @@ pub struct Hearing {
     pub claims: Claims,
     /// The claims as they were last proposed.
     pub logged: Claims,
-    began: Time,
-    confirmed_at: Option<Time>,
+    /// The seats whose first claim was of a turn in doubt, and came without its link.
+    pub owing_links: SeatSet,
+    /// How long the room had waited by `timed_at`.
+    pub waited: Waited,
+    timed_at: Time,
+    log_time_at: Time,
     ahead_at: Option<Time>,
     /// The archive's last answer about the match, and when to ask if that was not final.
     in_archive: Option<InArchive>,
@@ -49,8 +55,10 @@ impl Hearing {
         Hearing {
             claims,
             logged: claims,
-            began: now,
-            confirmed_at: None,
+            owing_links: SeatSet::EMPTY,
+            waited: Waited::default(),
+            timed_at: now,
+            log_time_at: now + LOG_TIME_EVERY,
             ahead_at: None,
             in_archive: None,
             ask_archive_at: now,
@@ -76,8 +84,24 @@ impl Hearing {
         self.claims.confirming.is_empty() && self.in_archive != Some(InArchive::No)
     }
 
+    /// Adds the time since the last call to what is logged, and returns whether the total should be.
+    pub fn pass_time(&mut self, now: Time, room: &Room, held: &Held) -> bool {
+        let passed = now - std::mem::replace(&mut self.timed_at, now);
+        self.waited = self.waited.max(held.waited);
+        self.waited.in_all += passed;
+        if awaits_only_objections(&self.logged, room, held) {
+            self.waited.for_objections += passed;
+        }
+        let is_due =
+            now >= self.log_time_at && held.waited.in_all < HELD_FOR_MAX + OBJECTIONS_WITHIN;
+        if is_due {
+            self.log_time_at = now + LOG_TIME_EVERY;
+        }
+        is_due
+    }
+
     /// What becomes of the room, if that can be said by now.
-    pub fn verdict(&mut self, now: Time, room: &Room) -> Option<Verdict> {
+    pub fn verdict(&mut self, now: Time, room: &Room, held: &Held) -> Option<Verdict> {
         let has_heard_all = self.claims.attached.covers(room.seats_to_hear());
         if self.in_archive == Some(InArchive::Yes) {
             return Some(Verdict::Release);
@@ -87,16 +111,27 @@ impl Hearing {
             let is_due = has_heard_all || waited >= LAST_CLAIMS_WITHIN;
             return is_due.then_some(Verdict::CutOff(CutOffReason::Ahead));
         }
-        if !self.claims.confirming.is_empty() {
-            self.confirmed_at.get_or_insert(now);
+        let Waited { in_all, for_objections } = self.waited;
+        let is_unconfirmed = !awaits_only_objections(&self.claims, room, held);
+        let is_overdue = in_all >= HELD_FOR_MAX;
+        if is_unconfirmed && is_overdue && !has_heard_all && !room.may_be_deserted() {
+            return Some(Verdict::CutOff(CutOffReason::Unconfirmed));
         }
-        let objections_from =
-            if room.may_be_deserted() { Some(self.began) } else { self.confirmed_at };
-        if has_heard_all || objections_from.is_some_and(|from| now - from >= OBJECTIONS_WITHIN) {
-            // Nobody returns to a match that has ended, so an old backup could end it again.
-            return (!self.needs_the_archive()).then_some(Verdict::PlayOn);
-        }
-        let is_hopeless = objections_from.is_none() && now - self.began >= UNCONFIRMED_FOR_MAX;
-        is_hopeless.then_some(Verdict::CutOff(CutOffReason::Unconfirmed))
+        let has_waited = match is_unconfirmed {
+            true => is_overdue,
+            false => {
+                for_objections >= OBJECTIONS_WITHIN
+                    && (is_overdue || !room.would_end_with_only(self.claims.attached))
+            }
+        };
+        // Nobody returns to a match that has ended, so an old backup could end it again.
+        ((has_heard_all || has_waited) && !self.needs_the_archive()).then_some(Verdict::PlayOn)
     }
+}
+
+/// Whether these claims confirm the log, or nobody need do so.
+fn awaits_only_objections(claims: &Claims, room: &Room, held: &Held) -> bool {
+    // A match that has not started has no turn of its own to confirm.
+    let confirming = if room.has_started() { claims.confirming } else { claims.attached };
+    !confirming.is_empty() || room.expects_nobody(held.known_turns)
 }

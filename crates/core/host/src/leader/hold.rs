@@ -25,11 +25,19 @@ impl Leader {
         self.hearings.values().any(Hearing::waits_for_archive)
     }
 
-    /// Notes how many turns an edge has had from hosts, if their room is held.
+    /// Notes how many turns an edge has had from hosts.
     pub(super) fn hear_edge(&mut self, hosted: &Hosted, turns: TurnNumber) {
-        if let Some(hearing) = self.hearings.get_mut(&hosted.id) {
+        if let Some(hearing) = self.hearing(hosted) {
             hearing.claims.is_an_edge_ahead |= turns > hosted.room.turns();
         }
+    }
+
+    /// The hearing of a room that is held, or has closed no turn since it was.
+    fn hearing(&mut self, hosted: &Hosted) -> Option<&mut Hearing> {
+        if let Some(held) = hosted.lifted_hold() {
+            self.hearings.entry(hosted.id).or_insert(Hearing::new(held.claims, Time::ZERO));
+        }
+        self.hearings.get_mut(&hosted.id)
     }
 
     /// Takes the archive's answer, and returns whether it is about a held room.
@@ -39,7 +47,7 @@ impl Leader {
 }
 
 impl Leading<'_> {
-    /// Notes the claim of a seat that attaches, if its room is held.
+    /// Notes the claim of a seat that attaches.
     pub(super) fn hear_seat(
         &mut self,
         hosted: &Hosted,
@@ -48,20 +56,28 @@ impl Leading<'_> {
         next_turn: Option<TurnNumber>,
         link: Option<Link>,
     ) {
-        if let Some(hearing) = self.leader.hearings.get_mut(&hosted.id) {
-            let (turns, hz) = (hosted.room.turns(), hosted.room.spec().turn_hz);
-            let links = &self.state.turns(hosted).last_links();
+        let Some(held) = hosted.held.as_ref().or(hosted.lifted_hold()) else { return };
+        let (room, known_turns) = (&hosted.room, held.known_turns);
+        let place = if generation > room.pass_generation(seat) {
             // A substitute's pass proves that an order was saved which this log lacks.
-            let place = match generation > hosted.room.pass_generation(seat) {
-                true => Place::Ahead,
-                false => Place::of(next_turn, link, turns, links, hz),
-            };
-            let is_in_doubt =
-                hosted.held.as_ref().is_some_and(|it| next_turn > Some(it.known_turns));
-            if link.is_none() && is_in_doubt && !hearing.claims.attached.contains(seat) {
-                self.leader.links_due.insert(hosted.id, self.cx.now + LINK_FOLLOWS_WITHIN);
-            }
-            hearing.claims.note(seat, place);
+            Place::Ahead
+        } else if room.has_left_within(seat, known_turns) {
+            // It is a spectator in every history.
+            return;
+        } else {
+            Place::of(next_turn, link, room, known_turns, &self.state.turns(hosted).last_links())
+        };
+        let Some(Hearing { claims, owing_links, .. }) = self.leader.hearing(hosted) else { return };
+        let is_in_doubt = next_turn > Some(known_turns);
+        if is_in_doubt && link.is_some() && owing_links.contains(seat) {
+            // This completes its first claim.
+            claims.attached.remove(seat);
+        }
+        let is_first = !claims.attached.contains(seat);
+        claims.note(seat, place);
+        if is_in_doubt && link.is_none() && is_first {
+            owing_links.insert(seat);
+            self.leader.links_due.insert(hosted.id, self.cx.now + LINK_FOLLOWS_WITHIN);
         }
     }
 
@@ -70,21 +86,34 @@ impl Leading<'_> {
         Needs::met_by(self.cx.formats.in_use).map_or(Refusal::Unavailable, Refusal::Held)
     }
 
-    /// Logs new claims, and each verdict that is due.
+    /// Logs new claims, the time that has passed, and each verdict that is due.
     pub(super) fn tick_hearings(&mut self) {
         let Leading { leader, consensus, state, cx } = self;
         let Some(needs) = Needs::met_by(cx.formats.in_use) else { return };
-        leader.hearings.retain(|&id, _| state.find(id).is_ok_and(|(_, it)| it.held.is_some()));
+        leader.hearings.retain(|&id, &mut Hearing { claims, .. }| {
+            let Ok((_, hosted)) = state.find(id) else { return false };
+            match hosted.lifted_hold().and(Needs::met_by(cx.formats.in_use)) {
+                Some(needs) if claims.is_anyone_ahead() => {
+                    consensus.propose(&Command::CutOffLate(needs, id, claims), cx).is_none()
+                }
+                _ => hosted.held.is_some(),
+            }
+        });
         leader.links_due.retain(|_, until| cx.now < *until);
         for (&id, hearing) in leader.hearings.iter_mut().filter(|(_, it)| !it.is_decided) {
-            let Ok((_, hosted)) = state.find(id) else { continue };
+            let Ok((_, Hosted { room, held: Some(held), .. })) = state.find(id) else { continue };
+            if hearing.pass_time(cx.now, room, held)
+                && let Some(needs) = Needs::met_by(cx.formats.in_use)
+            {
+                consensus.propose(&Command::Waited(needs, id, hearing.waited), cx);
+            }
             if hearing.claims != hearing.logged {
                 if consensus.propose(&Command::Heard(needs, id, hearing.claims), cx).is_none() {
                     return;
                 }
                 hearing.logged = hearing.claims;
             }
-            let verdict = hearing.verdict(cx.now, &hosted.room);
+            let verdict = hearing.verdict(cx.now, room, held);
             if let Some(verdict) = verdict.filter(|_| !leader.links_due.contains_key(&id)) {
                 tracing::info!(%id, ?verdict, claims = ?hearing.claims, "a hold ends");
                 let command = match verdict {

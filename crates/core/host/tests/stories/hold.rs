@@ -5,9 +5,12 @@ use ironfield_core_host::{Call, Order, Refusal, Reply};
 use ironfield_protocol::api::{MatchStatus, Phase};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::format::{Format, Needs};
-use ironfield_protocol::turn::Turn;
+use ironfield_protocol::registration::{Policy, Registration};
+use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
-use ironfield_protocol::{CutOff, CutOffReason, MatchId, MatchSpec, NodeId, PassGeneration, Seat};
+use ironfield_protocol::{
+    CutOff, CutOffReason, Link, MatchId, MatchSpec, NodeId, PassGeneration, Seat,
+};
 use std::collections::BTreeMap;
 
 const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -23,11 +26,16 @@ impl Story {
         Story::unstarted_in(Cell::new(3))
     }
 
-    fn unstarted_in(mut cell: Cell) -> Story {
+    fn unstarted_in(cell: Cell) -> Story {
+        Story::registered(cell, Registration::default())
+    }
+
+    fn registered(mut cell: Cell, registration: Registration) -> Story {
         cell.players_stay_away = true;
         let Ok(Reply::Id(id)) = cell.call(HOSTS[0], Call::Allocate) else { panic!("no id") };
         let spec = MatchSpec { seats: 3, start_timeout_s: 20, ..MatchSpec::default() };
-        cell.call(HOSTS[0], create_call(id, spec)).unwrap();
+        let create = Call::Create { id, spec, label: String::new(), recorded: false, registration };
+        cell.call(HOSTS[0], create).unwrap();
         cell.watch(id, HOSTS[0]);
         Story { cell, id }
     }
@@ -119,6 +127,37 @@ impl Story {
     fn claim(&mut self, seat: u8, next_turn: Option<u32>) {
         self.cell.claim(self.leader(), Seat(seat), next_turn);
         self.cell.run_ms(10);
+    }
+
+    /// Connects a seat, which stays.
+    fn attach(&mut self, seat: u8, next_turn: Option<u32>, link: Option<Link>) {
+        let (feed, seat, generation) = (self.cell.feed(), Seat(seat), Default::default());
+        let (epoch, login) = (None, None);
+        let attach =
+            ToHost::Attach { feed, seat, conn: 7, epoch, generation, next_turn, link, login };
+        self.cell.tell(self.leader(), &attach);
+        self.cell.run_ms(10);
+    }
+
+    fn give_outcome(&mut self, seat: u8) {
+        let (feed, seat, outcome) = (self.cell.feed(), Seat(seat), b"0 won");
+        let outcome = ToHost::Outcome { feed, seat, outcome, is_early: false, played: None };
+        self.cell.tell(self.leader(), &outcome);
+        self.cell.run_ms(300);
+    }
+
+    fn paused() -> Story {
+        let mut story = Story::playing();
+        story.call(Call::Officiate(story.id, pause())).unwrap();
+        story.cell.run_ms(300);
+        story
+    }
+
+    #[track_caller]
+    fn assert_goes_on_within(&mut self, seconds: u32) {
+        self.cell.idle_s(seconds);
+        let status = self.status();
+        assert_eq!((status.held, status.cut_off), (false, None));
     }
 
     #[track_caller]
@@ -247,6 +286,9 @@ fn a_claim_counts_only_while_its_room_is_held() {
     story.claim(0, Some(9999));
     let end = story.cut_power();
     (0..3).for_each(|seat| story.claim(seat, Some(end)));
+    while story.seen() <= end {
+        story.cell.run_ms(1);
+    }
     story.claim(0, Some(9999));
     story.assert_plays_within(5);
 }
@@ -329,33 +371,169 @@ fn a_held_room_takes_no_order_and_its_timers_stand_still() {
 }
 
 #[test]
-fn a_room_with_nobody_to_hear_goes_on_after_half_a_minute() {
-    let give_outcome = |story: &mut Story| {
-        let (feed, seat, outcome) = (story.cell.feed(), Seat(0), b"0 won");
-        story.cell.tell(
-            story.leader(),
-            &ToHost::Outcome { feed, seat, outcome, is_early: false, played: None },
-        );
-    };
-    let pause = |story: &mut Story| drop(story.call(Call::Officiate(story.id, pause())).unwrap());
-    let drop_all = |story: &mut Story| {
-        (0..3).for_each(|seat| story.claim(seat, None));
-        story.cell.idle_s(MatchSpec::default().drop_after_s + 1);
-    };
-    let reasons: [&dyn Fn(&mut Story); 3] = [&give_outcome, &pause, &drop_all];
-    let started = reasons.map(|reason| {
-        let mut story = Story::playing();
-        reason(&mut story);
-        story.cell.run_ms(300);
-        story
-    });
-    for mut story in started.into_iter().chain([Story::unstarted()]) {
+fn a_room_whose_players_may_all_have_gone_waits_ten_minutes_for_them_and_then_goes_on() {
+    let (mut decided, mut dropped) = (Story::playing(), Story::playing());
+    (0..2).for_each(|seat| decided.give_outcome(seat));
+    (0..3).for_each(|seat| dropped.claim(seat, None));
+    dropped.cell.idle_s(MatchSpec::default().drop_after_s + 1);
+    for mut story in [decided, dropped, Story::paused(), Story::unstarted()] {
         story.cut_power();
-        story.assert_held_for(28);
-        story.cell.idle_s(3);
-        let status = story.status();
-        assert_eq!((status.held, status.cut_off), (false, None));
+        story.assert_held_for(598);
+        story.assert_goes_on_within(3);
     }
+}
+
+#[test]
+fn a_match_that_started_with_nobody_and_to_which_nobody_came_goes_on_after_half_a_minute() {
+    let mut story = Story::unstarted();
+    story.cell.run_ms(21_050);
+    story.cut_power();
+    story.assert_held_for(28);
+    story.assert_goes_on_within(3);
+}
+
+#[test]
+fn a_seat_that_is_out_does_not_end_the_match_of_those_who_return_later() {
+    for does_it_return in [false, true] {
+        let mut story = Story::playing();
+        story.give_outcome(2);
+        let end = story.cut_power();
+        if does_it_return {
+            story.claim(2, Some(end));
+        }
+        story.assert_held_for(100);
+        (0..2).for_each(|seat| story.claim(seat, Some(end)));
+        story.assert_plays_within(1);
+        assert_eq!(story.status().room.phase, Phase::Playing);
+    }
+}
+
+#[test]
+fn backups_from_after_one_outcome_change_no_turn_of_players_who_return_late() {
+    let mut story = Story::playing();
+    story.give_outcome(2);
+    let backups = story.cell.disks.clone();
+    story.cell.run_ms(3000);
+    story.restore(backups);
+    story.assert_held_for(100);
+    story.claim(0, Some(story.seen()));
+    assert_eq!(story.cut_off_within(3).ahead, [Seat(0)]);
+}
+
+#[test]
+fn a_lobby_waits_longer_for_a_seat_that_was_loading_only_if_that_would_forfeit() {
+    for end_on_no_show in [false, true] {
+        let policy = Policy { end_on_no_show, ..Policy::default() };
+        let mut story =
+            Story::registered(Cell::new(3), Registration { policy, ..Registration::default() });
+        (0..3).for_each(|seat| story.attach(seat, None, None));
+        story.cell.run_ms(1000);
+        story.cut_power();
+        story.attach(0, None, None);
+        story.assert_held_for(28);
+        if end_on_no_show {
+            story.assert_held_for(100);
+            (1..3).for_each(|seat| story.attach(seat, None, None));
+        }
+        story.assert_goes_on_within(3);
+    }
+}
+
+#[test]
+fn an_open_seat_is_not_waited_for() {
+    let players = ["ann", "bob", ""].map(String::from).into();
+    let mut story =
+        Story::registered(Cell::new(3), Registration { players, ..Registration::default() });
+    story.cut_power();
+    (0..2).for_each(|seat| story.claim(seat, Some(0)));
+    story.assert_goes_on_within(1);
+}
+
+#[test]
+fn a_claim_counts_until_the_first_turn_after_a_hold_has_closed() {
+    let mut story = Story::paused();
+    let backups = story.cell.disks.clone();
+    story.call(Call::Officiate(story.id, Order::Resume { after: 1 })).unwrap();
+    story.cell.run_ms(3000);
+    let end = story.restore(backups);
+    story.claim(0, Some(end));
+    story.assert_goes_on_within(31);
+    story.change_leader();
+    story.claim(1, Some(story.seen()));
+    let CutOff { turns, ahead, confirming, .. } = story.cut_off_within(1);
+    assert_eq!((turns <= end, ahead, confirming), (true, vec![Seat(1)], vec![Seat(0)]));
+}
+
+#[test]
+fn changes_of_leader_do_not_prolong_a_hold() {
+    for (is_confirmed, leader_lasts_s) in [(true, 10), (false, 200)] {
+        let mut story = Story::playing();
+        let end = story.cut_power();
+        story.claim(0, is_confirmed.then_some(end));
+        for _ in 0..2 {
+            story.assert_held_for(leader_lasts_s);
+            story.change_leader();
+        }
+        match is_confirmed {
+            true => story.assert_plays_within(12),
+            false => assert_eq!(story.cut_off_within(202).reason, CutOffReason::Unconfirmed),
+        }
+    }
+}
+
+#[test]
+fn a_seat_that_has_left_cannot_have_the_match_cut_off() {
+    let mut story = Story::playing();
+    story.act(0, Action::Leave);
+    story.cell.run_ms(2000);
+    let end = story.cut_power();
+    story.claim(0, Some(end + 1));
+    (1..3).for_each(|seat| story.claim(seat, Some(end)));
+    story.assert_plays_within(3);
+}
+
+#[test]
+fn a_false_link_for_a_turn_that_is_known_to_be_saved_cuts_nothing_off() {
+    let mut story = Story::playing();
+    let end = story.cut_power();
+    story.attach(0, Some(end - 10), Some(Link([7; 8])));
+    story.assert_held_for(40);
+    (1..3).for_each(|seat| story.claim(seat, Some(end)));
+    story.assert_plays_within(3);
+}
+
+#[test]
+fn a_claim_beyond_the_last_turn_that_an_ending_allows_voids_no_result() {
+    let mut story = Story::playing();
+    story.cell.archive_is_down = true;
+    (0..3).for_each(|seat| story.give_outcome(seat));
+    let has_ended = |story: &Story| {
+        let turn = Turn::parse(&story.cell.turns.last().unwrap().1).unwrap();
+        turn.events().any(|event| matches!(event, Event::Ended { .. }))
+    };
+    while !has_ended(&story) {
+        story.cell.run_ms(1);
+    }
+    story.reboot();
+    story.cell.archive_is_down = false;
+    assert!(matches!(story.call(Call::Inspect(story.id)), Err(Refusal::Held(_))));
+    story.claim(1, Some(9999));
+    story.assert_goes_on_within(31);
+    assert_eq!(story.status().room.phase, Phase::Ended);
+}
+
+#[test]
+fn a_seat_confirms_a_turn_that_is_in_doubt_only_with_its_link() {
+    let mut story = Story::playing();
+    story.cut_power();
+    let next_turn = story.seen();
+    assert!(next_turn > story.cell.heads.last().unwrap().0, "no turn is in doubt");
+    story.attach(0, Some(next_turn), None);
+    story.assert_held_for(60);
+    let link = Turn::parse(&story.cell.turns.last().unwrap().1).unwrap().link();
+    let (needs, feed, seat) = (Needs::met_by(Format::NEWEST).unwrap(), story.cell.feed(), Seat(0));
+    story.cell.tell(story.leader(), &ToHost::LateLink { needs, feed, seat, next_turn, link });
+    story.assert_plays_within(31);
 }
 
 #[test]
@@ -421,18 +599,44 @@ fn backups_from_before_an_upgrade_change_no_turn() {
 
 #[test]
 fn a_power_cut_in_format_1_waits_for_no_newer_format_that_a_node_keeps_out_of_reach() {
-    for is_dead in [false, true] {
+    let mut cell = Cell::configured(4, |config| config.format_max = Format::FIRST);
+    let (_, hosts) = cell.play();
+    cell.configure = None;
+    hosts.into_iter().for_each(|host| cell.start(host));
+    let before = cell.turns.len();
+    cell.run_ms(3000);
+    assert!(cell.turns.len() > before + 10);
+}
+
+#[test]
+fn disks_of_format_1_that_may_be_backups_wait_for_a_dead_host_or_for_its_loss() {
+    for (is_restored, does_it_return) in
+        [(true, true), (true, false), (false, true), (false, false)]
+    {
         let mut cell = Cell::configured(4, |config| config.format_max = Format::FIRST);
-        let (_, hosts) = cell.play();
+        let (id, hosts) = cell.play();
         let other = (1..=4).map(NodeId).find(|host| !hosts.contains(host)).unwrap();
-        if is_dead {
-            cell.stop(other);
+        let backups = cell.disks.clone();
+        cell.run_ms(3000);
+        cell.stop(other);
+        if is_restored {
+            cell.disks = backups;
         }
         cell.configure = None;
         hosts.into_iter().for_each(|host| cell.start(host));
         let before = cell.turns.len();
-        cell.run_ms(if is_dead { 12_000 } else { 3000 });
-        assert!(cell.turns.len() > before + 10);
+        cell.idle_s(20);
+        let views = cell.overview(hosts[0]).groups;
+        assert!(views.iter().any(|view| view.id == id.group() && view.waiting_for == [other]));
+        match does_it_return {
+            true => cell.start(other),
+            false => drop(cell.call(hosts[0], Call::AcceptLoss(other)).unwrap()),
+        }
+        cell.run_ms(12_000);
+        match is_restored {
+            true => assert!(cell.turns.len() == before && !cell.cut_offs.is_empty()),
+            false => assert!(cell.turns.len() > before + 10),
+        }
     }
 }
 
@@ -591,14 +795,15 @@ fn a_match_that_was_created_after_the_backups_is_said_to_be_cut_off_and_is_not_d
     story.cell.tell(story.leader(), &ToHost::Open { feed, match_id: id, from, urgency });
     story.cell.run_ms(100);
     assert_eq!(story.cell.cut_offs, [0]);
-    let made_up = MatchId::new(id.cell(), id.group(), 7);
-    assert_eq!(story.call(Call::Inspect(made_up)), Err(Refusal::NoSuchMatch));
+    let Ok(Reply::Id(never_made)) = story.call(Call::Allocate) else { panic!("no id") };
+    assert_eq!(never_made.group(), id.group());
+    assert_eq!(story.call(Call::Inspect(never_made)), Err(Refusal::NoSuchMatch));
 
     let Ok(Reply::Status(again)) = story.call(create_call(id, MatchSpec::default())) else {
         panic!()
     };
     assert!(again.held, "a retry started it afresh without hearing its players");
-    story.cell.idle_s(31);
+    story.cell.idle_s(601);
     assert!(matches!(story.call(Call::Inspect(id)), Ok(Reply::Status(status)) if !status.held));
 }
 
@@ -694,9 +899,8 @@ fn a_late_create_does_not_make_a_match_again_that_was_archived_after_the_backups
     assert!(story.call(create(never_made)).is_ok());
 }
 
-/// A known issue. The id has the mark of a hold that no disk remembers, and so looks like a made-up one.
+/// The id has the mark of a hold that no disk remembers, and so looks like a made-up one.
 #[test]
-#[should_panic(expected = "the match is denied")]
 fn a_match_that_was_created_after_the_backups_and_a_later_power_cut_is_not_denied() {
     let mut story = Story::playing();
     let backups = story.cell.disks.clone();

@@ -5,8 +5,8 @@ use crate::cell::{Cell, DISBAND_AFTER_MS, Disk, create_call};
 use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::format::Format;
-use ironfield_protocol::upstream::ToHost;
-use ironfield_protocol::{Digest, MatchId, MatchSpec, NodeId, Seat};
+use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
+use ironfield_protocol::{Digest, MatchId, MatchSpec, NodeId, Seat, frame};
 
 /// Has one of `hosts` seal the match's group, and returns how many of its turns are kept.
 pub fn seal(cell: &mut Cell, hosts: &[NodeId], id: MatchId) -> u32 {
@@ -37,6 +37,12 @@ fn assert_turns_flow(cell: &mut Cell) {
     let before = cell.turns.len();
     cell.run_ms(5000);
     assert!(cell.turns.len() > before + 10);
+}
+
+#[track_caller]
+fn assert_is_not_denied(cell: &mut Cell, host: NodeId, id: MatchId) {
+    let refusal = cell.call(host, Call::Inspect(id)).unwrap_err();
+    assert!(refusal.to_string().contains("cut off"), "{refusal}");
 }
 
 fn is_stopped(cell: &mut Cell, host: NodeId, id: MatchId) -> bool {
@@ -135,6 +141,62 @@ fn a_match_whose_creation_is_not_known_to_be_committed_is_cut_off_before_its_fir
 }
 
 #[test]
+fn a_resumed_match_whose_turns_are_not_known_to_be_committed_keeps_them() {
+    let mut cell = Cell::new(3);
+    let (first, [a, b, c]) = cell.play();
+    let mut turns = Vec::new();
+    cell.turns[..5].iter().for_each(|(_, turn)| frame::put_bytes(&mut turns, turn));
+    let Ok(Reply::Id(id)) = cell.call(a, Call::Allocate) else { panic!("no id") };
+    let (spec, label, registration) = Default::default();
+    cell.call(a, Call::Create { id, spec, label, recorded: true, registration }).unwrap();
+    cell.call(a, Call::Preload { id, turns: turns.into(), last: true }).unwrap();
+    [a, b].into_iter().for_each(|host| cell.stop(host));
+    cell.start(c);
+    accept_losses(&mut cell, c, &[a, b]);
+    seal(&mut cell, &[c], first);
+    assert_eq!(kept(&cell, id), Some(5));
+}
+
+#[test]
+fn the_players_of_a_match_that_no_remaining_disk_knows_hear_of_a_cut_off_unless_it_is_archived() {
+    for is_archived in [false, true] {
+        let mut cell = Cell::new(3);
+        let (first, [a, b, c]) = cell.play();
+        cell.stop(c);
+        let Ok(Reply::Id(id)) = cell.call(a, Call::Allocate) else { panic!("no id") };
+        assert_eq!(id.group(), first.group());
+        cell.call(a, create_call(id, MatchSpec::default())).unwrap();
+        if is_archived {
+            cell.call(a, Call::End(id)).unwrap();
+            cell.run_ms(2000);
+        }
+        [a, b].into_iter().for_each(|host| cell.stop(host));
+        cell.start(c);
+        accept_losses(&mut cell, c, &[a, b]);
+        seal(&mut cell, &[c], first);
+        assert_is_not_denied(&mut cell, c, id);
+        cell.cut_offs.clear();
+        // The first try has the archive asked.
+        for feed in [1000, 1001].map(FeedId) {
+            let open = ToHost::Open { feed, match_id: id, from: Some(5), urgency: Urgency::Player };
+            cell.tell(c, &open);
+            cell.run_ms(100);
+        }
+        assert_eq!(cell.cut_offs, if is_archived { vec![] } else { vec![0] });
+    }
+}
+
+#[test]
+fn a_replica_that_runs_on_beside_two_blank_disks_lists_the_matches_that_a_seal_would_cut_off() {
+    let mut cell = Cell::new(3);
+    let (id, [a, b, c]) = cell.play();
+    [a, b].into_iter().for_each(|host| add_host(&mut cell, host));
+    cell.run_ms(1000);
+    assert!(is_stopped(&mut cell, a, id));
+    assert!(cell.overview(c).groups.iter().any(|view| view.stopped_matches == [id]));
+}
+
+#[test]
 fn a_majority_that_returns_after_the_seal_adds_to_the_prefix_and_closes_no_turn() {
     let mut cell = Cell::new(3);
     let (id, hosts @ [a, b, c], _) = lose_two(&mut cell);
@@ -229,7 +291,7 @@ fn a_match_that_had_ended_keeps_its_result_and_an_unknown_one_waits_for_every_ho
     cell.run_ms(10_000);
     assert_eq!(cell.overview(c).sealed_matches, [id]);
     assert_eq!(cell.call(c, Call::Inspect(id)), Err(Refusal::Unavailable));
-    assert_eq!(cell.call(c, Call::Inspect(unknown)), Err(Refusal::NoSuchMatch));
+    assert_is_not_denied(&mut cell, c, unknown);
 
     cell.stop(c);
     cell.run_ms(10_000);
@@ -254,7 +316,7 @@ fn a_sealed_replica_is_dropped_in_the_end_and_its_group_never_comes_back() {
     cell.run_ms(DISBAND_AFTER_MS);
     for host in hosts {
         assert!(cell.disks[&host].segments.is_empty() && cell.overview(host).ready);
-        assert_eq!(cell.call(host, Call::Inspect(id)), Err(Refusal::NoSuchMatch));
+        assert_is_not_denied(&mut cell, host, id);
     }
     for host in [a, b] {
         cell.disks.insert(host, backups[&host].clone());

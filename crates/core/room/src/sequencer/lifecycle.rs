@@ -7,7 +7,7 @@
 
 use super::goodbyes::Goodbyes;
 use super::record_builder::RecordBuilder;
-use crate::endings::{EndRule, EndWait, Standing};
+use crate::endings::{ENDING_MAX, EndRule, EndWait, Standing};
 use crate::officials::ImposedPause;
 use crate::record::{LeagueNote, Note};
 use crate::state::{Attendance, MatchState};
@@ -26,10 +26,6 @@ const RECOVERY_GRACE: Duration = Duration::from_secs(30);
 
 /// How long the last turn waits for final hashes, and for the comparison of late reports.
 const FINAL_HASH_WAIT: Duration = Duration::from_secs(2);
-
-/// The longest that a match spends ending, measured in turns. It bounds the wait for final hashes,
-/// which each new leader would otherwise begin again.
-const ENDING_MAX: Duration = Duration::from_secs(5);
 
 /// How often the timers are checked while no seat comes, goes or asks for anything.
 const REVIEW_EVERY: Duration = Duration::from_millis(500);

@@ -4,7 +4,7 @@ use crate::archive::{HASTY, end, follow, plan_s3, replay, result_of, start_s3};
 use crate::archive_faults::{archive_a_match, folder, objects};
 use crate::lab::{Lab, until};
 use crate::openapi::Api;
-use ironfield_protocol::api::{Cluster, FeedEvent, FeedPage, MatchPage, Phase};
+use ironfield_protocol::api::{Cluster, FeedEvent, FeedPage, MatchPage, Phase, ProblemCode};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
 use ironfield_protocol::{CutOffReason, MatchId};
 use std::collections::BTreeSet;
@@ -15,8 +15,7 @@ fn an_accepted_loss_revives_no_archived_match_even_while_the_archive_cannot_be_r
     let flags = format!("{HASTY} --archive shared");
     let mut lab = Lab::new(false).with_cell(&flags);
     let [id, live] = ["archived", "live"].map(|label| lab.api(1).create_running(label));
-    // Host 3 is left with a log in which both matches are live, and known to be committed.
-    lab.api(1).status_once(live, |status| status.room.turns > 40);
+    // Host 3 is left with a log in which both matches are live.
     lab.await_members(3, 3);
     lab.kill(3);
     end(&lab.api(1), id);
@@ -154,4 +153,34 @@ fn a_result_whose_last_copy_is_on_a_silent_host_is_waited_for() {
             firsts.for_each(|path| fs::remove_file(folder.join(path)).unwrap());
         }
     });
+}
+
+#[test]
+fn a_seal_denies_no_match_that_the_remaining_disk_has_missed_and_hides_no_result() {
+    let mut lab = Lab::new(false).with_cell(&format!("{HASTY} --archive shared"));
+    let known = Vec::from_iter((0..6).map(|n| lab.api(1).create_running(&format!("known {n}"))));
+    lab.await_members(3, 3);
+    lab.kill(3);
+    let mut made = (0..100).map(|n| lab.api(1).create_running(&format!("missed {n}")));
+    let is_in_an_old_group = |id: &MatchId| known.iter().any(|it| it.group() == id.group());
+    let [live, ended] = [(); 2].map(|()| made.find(is_in_an_old_group).unwrap());
+    end(&lab.api(1), ended);
+    let archived = lab.api(1).status_once(ended, |status| status.replicas.is_empty());
+    let whole = replay(&lab.api(1), ended);
+    [1, 2].into_iter().for_each(|host| lab.kill(host));
+    lab.start(3);
+    seal_without_hosts_1_and_2(&lab, &[live, ended]);
+    for host in [1, 2] {
+        fs::remove_dir_all(lab.path(&format!("data-{host}"))).unwrap();
+        lab.start(host);
+    }
+
+    let api = lab.api(3);
+    assert_eq!(api.status_once(ended, |_| true), archived);
+    assert!(replay(&api, ended) == whole);
+    for route in [format!("GET /v1/matches/{live}"), format!("GET /v1/matches/{live}/replay")] {
+        let answer =
+            until("a final answer", || Some(api.call(&route)).filter(|it| it.status != 503));
+        answer.assert_refused(409, ProblemCode::Conflict, "cut off");
+    }
 }
