@@ -6,7 +6,7 @@ use crate::group::command::Slot;
 use crate::group::state::{Hosted, State};
 use crate::leader::state::{Leader, Leading};
 use crate::leader::subscribers::Place;
-use crate::timeline::data::Standstill;
+use crate::timeline::data::{Deposed, Standstill};
 use crate::timeline::note::{Note, SeatStall, StartSecond, Wait};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{SeatPing, ServerMessage, Stall};
@@ -40,14 +40,15 @@ fn lag_turns(hosted: &Hosted, seat: Seat, place: &Place) -> u16 {
 impl Leader {
     /// Notes the stalls that this leader has not seen the end of, or not for certain.
     pub fn note_open_stalls(&self, state: &State, cx: &mut Context) {
-        let note = |cx: &mut Context, hosted: &Hosted, since_ms, turn| {
+        let note = |cx: &mut Context, hosted: &Hosted, since_ms, turn, sent_ms| {
             let turn_hz = hosted.room.spec().turn_hz;
-            let standstill = Standstill::new(since_ms, turn, turn_hz, Some(self.term));
+            let deposed = Some(Deposed { term: self.term, sent_ms });
+            let standstill = Standstill::new(since_ms, turn, turn_hz, deposed);
             cx.timelines.note_deposed(hosted.id, standstill);
         };
         for &(_, id, unconfirmed) in &self.unconfirmed_notes {
             if let (Note::RoomStalled(wait), Ok((_, hosted))) = (unconfirmed, state.find(id)) {
-                note(cx, hosted, wait.from_ms, wait.turn);
+                note(cx, hosted, wait.from_ms, wait.turn, Some(wait.until_ms));
             }
         }
         for led in self.rooms.iter().flatten() {
@@ -55,7 +56,7 @@ impl Leader {
                 && let Ok((_, hosted)) = state.find(led.id)
                 && hosted.expects_turns()
             {
-                note(cx, hosted, cx.unix_ms_at(led.saved_at), hosted.room.turns());
+                note(cx, hosted, cx.unix_ms_at(led.saved_at), hosted.room.turns(), None);
             }
         }
     }
