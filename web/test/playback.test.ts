@@ -23,3 +23,16 @@ test("a player is outvoted only if the flag has it in its minority", () => {
   };
   assert.deepEqual([isOutvoted([1, 4]), isOutvoted([])], [true, false]);
 });
+
+test("a majority of those who have reported so far puts no game out of sync", () => {
+  const desync = (minority: number[]) => {
+    const [playback, spec] = [new Playback(), { hashEveryTurns: 10 } as MatchSpec];
+    const hashes = [7n, 1n, 7n].map((hash, seat) => ({ seat, hash }));
+    const flag = { kind: "diverged", turn: 0, minority, hashes };
+    playback.begin(spec);
+    playback.push({ number: 0, bytes: [], items: [flag] } as unknown as Turn, 0);
+    while (playback.next(0, spec, 1));
+    return playback.desync;
+  };
+  assert.deepEqual([desync([]), desync([1])?.isOutvoted], [null, true]);
+});

@@ -77,7 +77,8 @@ pub struct WonSnapshot {
     /// The seats that vouched for it, or that gave its hash if there is no `digest`.
     pub seats: crate::SeatSet,
     /// The digest of its bytes, which may be false though its hash is true. Older servers kept none.
-    #[serde(skip)]
+    #[serde(default)]
+    #[cfg_attr(feature = "internal", serde(with = "crate::format::OptionalSince::<3>"))]
     pub digest: Option<crate::Digest>,
 }
 

@@ -193,12 +193,17 @@ export class Playback {
       }
     } else if (event.kind === "ended") {
       this.releaseOldDesync();
-      this.compare(this.ending ?? turn, event.hashes, [], seat);
+      this.compare(this.ending ?? turn, event.hashes, null, seat);
     }
   }
 
-  /** Compares the game's hash of `turn` with those that the players reported. */
-  private compare(turn: number, votes: SeatHash[], minority: number[], seat: number | null): void {
+  /** Compares the game's hash of `turn` with those that the players reported. The final hashes have no `minority`. */
+  private compare(
+    turn: number,
+    votes: SeatHash[],
+    minority: number[] | null,
+    seat: number | null,
+  ): void {
     const { origin } = this;
     const restored = typeof origin !== "string" && origin.claim.turn === turn ? origin.claim : null;
     const remembered = this.hashes.findLast((kept) => kept.turn === turn);
@@ -218,7 +223,11 @@ export class Playback {
       return count >= 2 && 2 * count > seats.length;
     };
     if (own === undefined) return;
-    const isOutvoted = !hasMajority(own) && votes.some(({ hash }) => hasMajority(hash));
+    const isOutnumbered = !hasMajority(own) && votes.some(({ hash }) => hasMajority(hash));
+    const isUndecided = minority?.length === 0 && votes.some(({ hash }) => hash !== votes[0]!.hash);
+    const isOutvoted = isOutnumbered && !isUndecided;
+    // Unless second hashes are why the room sees no majority, it awaits more reports, and will flag the turn again.
+    if (isOutnumbered && !isOutvoted && !restored && votes.length === seats.length) return;
     if (!isOutvoted) this.upheld = turn;
     if (hasMajority(own)) this.oldDesyncs = this.oldDesyncs.filter((it) => it.turn !== turn);
     if (hasMajority(own) || votes.every(({ hash }) => hash === own)) return;
@@ -228,7 +237,8 @@ export class Playback {
       seats.every((voter) => votesOf(voter).some((vote) => vote.hash === own));
     const discreditsSnapshot = isOutvoted || (restored !== null && !stands);
     const isListed =
-      seat === null || (minority.includes(seat) && votesOf(seat).some(({ hash }) => hash === own));
+      seat === null ||
+      (!!minority?.includes(seat) && votesOf(seat).some(({ hash }) => hash === own));
     // If one turn has several `diverged` events, one with a majority is the most informative.
     if (discreditsSnapshot || !this.desync) {
       this.desync = { turn, discreditsSnapshot, isOutvoted: isOutvoted && isListed };

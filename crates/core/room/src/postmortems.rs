@@ -5,7 +5,7 @@
 
 use ironfield_protocol::api::{Postmortem, Side};
 use ironfield_protocol::turn::Divergence;
-use ironfield_protocol::{SeatSet, StateHash, TurnNumber};
+use ironfield_protocol::{Seat, SeatSet, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};
 
 const POSTMORTEMS_MAX: usize = 4;
@@ -42,17 +42,25 @@ impl Postmortems {
         self.all.iter().find(|it| it.turn == turn)
     }
 
-    /// The postmortem that a flag opens or adds to, and the flag's suspects.
+    /// The postmortem that a flag opens or adds to, and the flag's suspects. `first_turn` gives that of a seat's present
+    /// player, unless the match began with it.
     pub fn after(
         &self,
         flag: &Divergence,
         state_turn: Option<TurnNumber>,
+        first_turn: impl Fn(Seat) -> Option<TurnNumber>,
     ) -> Option<(Postmortem, SeatSet)> {
         let suspects = match flag.minority.is_empty() {
             true => flag.hashes.iter().map(|&(seat, _)| seat).collect(),
             false => flag.minority,
         };
-        let may_open = self.all.len() < POSTMORTEMS_MAX && !self.suspects.covers(suspects);
+        let has_had_one = |seat| {
+            // A late flag may be about an earlier player.
+            let since = first_turn(seat).filter(|&it| it <= flag.turn);
+            let is_about_it = |it: &Postmortem| since <= Some(it.turn) && !is_in_majority(it, seat);
+            self.suspects.contains(seat) && self.all.iter().any(is_about_it)
+        };
+        let may_open = self.all.len() < POSTMORTEMS_MAX && !suspects.iter().all(has_had_one);
         let new = may_open.then(|| Postmortem { turn: flag.turn, state_turn, sides: Vec::new() });
         let mut postmortem = self.get(flag.turn).cloned().or(new)?;
         for side in Side::all_of(flag) {
@@ -90,4 +98,12 @@ impl Postmortems {
         };
         kinds.into_iter().flatten().flat_map(of_kind).filter(|id| !self.archived.contains(id))
     }
+}
+
+/// A flag with no majority suspects every reporter, but later reports can clear most of them.
+fn is_in_majority(postmortem: &Postmortem, seat: Seat) -> bool {
+    let sides = || postmortem.sides.iter().map(|side| side.seats);
+    let votes: usize = sides().map(|seats| seats.len()).sum();
+    let own = sides().filter(|seats| seats.contains(seat)).map(|seats| seats.len()).min();
+    own.is_some_and(|own| 2 * own > votes)
 }

@@ -345,7 +345,9 @@ impl Sequencer {
     fn vouch(&mut self, seat: Seat, claim: SnapshotClaim) {
         let state = &self.record.state;
         self.detector.receive(seat, claim.turn, claim.hash, state.turns);
-        if state.snapshot_votes.get(claim.turn).is_some_and(|vote| vote.is_new(seat, claim)) {
+        if state.snapshot_votes.get(claim.turn).is_some_and(|vote| vote.is_new(seat, claim))
+            && !self.would_pass_for_evidence(seat, claim.turn)
+        {
             self.record.note(Note::Vouched(seat, claim));
         }
     }
@@ -458,7 +460,14 @@ impl Sequencer {
     fn flag_withdrawn_snapshots(&mut self) {
         let owed = self.record.state.snapshot_votes.withdrawals.owed_flags();
         let most = (WITHDRAWAL_FLAG_SEATS_MAX / self.spec.seats_provided_for()).max(1);
-        for flag in Vec::from_iter(owed.take(most)) {
+        for mut flag in Vec::from_iter(owed.take(most)) {
+            // It leaves out the backers whose passes are revoked, which must make no majority of a few liars.
+            let shown: SeatSet = flag.hashes.iter().map(|&(seat, _)| seat).collect();
+            let state = &self.record.state;
+            let in_play = state.playing.iter().filter(|&seat| !state.came_after(seat, flag.turn));
+            if 2 * (shown - flag.minority).len() <= (shown | in_play.collect()).len() {
+                flag.minority = SeatSet::EMPTY;
+            }
             self.record.event(Event::Diverged(flag));
         }
     }

@@ -209,7 +209,7 @@ impl Playback {
             Event::Lagging { seats } => self.lagging = seats,
             Event::Started { .. } => self.old_desyncs.clear(),
             Event::Diverged(flag) => {
-                self.compare(flag.turn, &flag.hashes, flag.minority, seat);
+                self.compare(flag.turn, &flag.hashes, Some(flag.minority), seat);
                 let has_snapshot = self.snapshot_turn().is_some();
                 let can_wait = |it: &mut Desync| !(it.discredits_snapshot && has_snapshot);
                 if turn < self.goal {
@@ -218,7 +218,7 @@ impl Playback {
             }
             Event::Ended { hashes } => {
                 self.release_old_desync();
-                self.compare(self.ending.unwrap_or(turn), &hashes, SeatSet::EMPTY, seat);
+                self.compare(self.ending.unwrap_or(turn), &hashes, None, seat);
             }
             _ => {}
         }
@@ -234,12 +234,12 @@ impl Playback {
         }
     }
 
-    /// Compares the game's hash of `turn` with those that the players reported.
+    /// Compares the game's hash of `turn` with those that the players reported. The final hashes have no `minority`.
     fn compare(
         &mut self,
         turn: TurnNumber,
         votes: &[(Seat, StateHash)],
-        minority: SeatSet,
+        minority: Option<SeatSet>,
         seat: Option<Seat>,
     ) {
         let restored = match self.world {
@@ -260,7 +260,18 @@ impl Playback {
             let count = backers(hash).len();
             count >= 2 && 2 * count > seats_of(&|_| true).len()
         };
-        let is_outvoted = !has_majority(own) && votes.iter().any(|vote| has_majority(vote.1));
+        let is_outnumbered = !has_majority(own) && votes.iter().any(|vote| has_majority(vote.1));
+        let is_undecided =
+            minority == Some(SeatSet::EMPTY) && votes.iter().any(|it| it.1 != votes[0].1);
+        let is_outvoted = is_outnumbered && !is_undecided;
+        // Unless second hashes are why the room sees no majority, it awaits more reports, and will flag the turn again.
+        if is_outnumbered
+            && !is_outvoted
+            && restored.is_none()
+            && votes.len() == seats_of(&|_| true).len()
+        {
+            return;
+        }
         if !is_outvoted {
             self.upheld = Some(turn);
         }
@@ -274,7 +285,9 @@ impl Playback {
                 && seats_of(&|it| it == own) == seats_of(&|_| true);
             let discredits_snapshot = is_outvoted || (restored.is_some() && !stands);
             if discredits_snapshot || self.desync.is_none() {
-                let is_recorded = |seat| minority.contains(seat) && votes.contains(&(seat, own));
+                let is_recorded = |seat| {
+                    minority.is_some_and(|it| it.contains(seat)) && votes.contains(&(seat, own))
+                };
                 let is_outvoted = is_outvoted && seat.is_none_or(is_recorded);
                 self.desync = Some(Desync { turn, discredits_snapshot, is_outvoted });
             }

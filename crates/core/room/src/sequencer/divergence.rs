@@ -16,6 +16,7 @@ use super::turn_reports::{self, ReportsByTurn, TurnReports, Turns};
 use crate::officials::ImposedPause;
 use crate::record::{Note, ReportEntry};
 use crate::seating::NewGames;
+use crate::state::MatchState;
 use crate::{Room, report_log};
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::api::Phase;
@@ -377,25 +378,39 @@ impl DivergenceDetector {
         }
         // One that is withheld must not take the place of another in the turn.
         self.owed.retain(|turn| self.budget.allows(self.reports[turn].new_suspects()));
-        let state = &record.state;
+        let (state, is_last_turn) = (&record.state, record.state.phase == Phase::Ended);
+        // Each report about such a turn makes its flag owed again, so none need take the place of another.
+        let awaits_a_majority = |turn: &TurnNumber| {
+            self.reports[turn].is_flagged() && self.reports[turn].is_undecided(silent(state, *turn))
+        };
+        if self.owed.len() > self.owed.per_turn {
+            self.owed.retain(|turn| !awaits_a_majority(turn));
+        }
         let awaited = state.attendance.connected - state.left;
         let is_ready = |turn: &TurnNumber| {
-            state.turns - turn >= FLAG_WAIT_TURNS
-                || state.phase == Phase::Ended
-                || self.reports[turn].reporters.covers(awaited)
+            let has_waited = state.turns - turn >= FLAG_WAIT_TURNS
+                || self.reports[turn].reporters.covers(awaited);
+            is_last_turn || has_waited && !awaits_a_majority(turn)
         };
         // Each liar can have a recent turn flagged once more, which could fill every turn of a large match.
         let is_fresh =
             |turn: &TurnNumber| *turn >= self.complete_from && !self.reports[turn].is_flagged();
         for turn in self.owed.take(is_fresh, is_ready, |turn| self.reports[turn].reporters) {
             let reported = self.reports.entry(turn).or_default();
-            if !self.budget.allows(reported.new_suspects()) {
+            let is_undecided = reported.is_undecided(silent(&record.state, turn));
+            let is_news = !is_undecided || !reported.new_suspects().is_empty();
+            if !is_news || !self.budget.allows(reported.new_suspects()) {
                 continue;
             }
             self.budget.spend(flag_len(reported.reporters), reported.new_suspects());
-            let entry = ReportEntry::flagged(turn, reported.suspects());
+            let suspects = if is_undecided { reported.reporters } else { reported.suspects() };
+            let entry = ReportEntry::flagged(turn, suspects);
             reported.add(entry);
-            let divergence = reported.divergence(turn);
+            let mut divergence = reported.divergence(turn);
+            // Those who were quick outvote nobody. Another flag names the minority once that is sure.
+            if is_undecided && !std::mem::take(&mut divergence.minority).is_empty() {
+                self.owed.extend([turn].into_iter());
+            }
             self.append(entry, record);
             record.event(Event::Diverged(divergence));
         }
@@ -497,4 +512,11 @@ impl DivergenceDetector {
         });
         self.len_after_pruning = self.reports.len();
     }
+}
+
+/// The seats in play whose reports have yet to reach `turn`.
+fn silent(state: &MatchState, turn: TurnNumber) -> SeatSet {
+    let is_silent =
+        |&seat: &Seat| state.reported[seat] < Some(turn) && !state.came_after(seat, turn);
+    state.playing.iter().filter(is_silent).collect()
 }

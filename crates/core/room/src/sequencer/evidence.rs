@@ -163,7 +163,10 @@ impl Sequencer {
         let mut wants_snapshot = false;
         for flag in Vec::from_iter(self.record.flags().cloned()) {
             let postmortems = self.record.state.postmortems.as_deref().unwrap_or(&none);
-            let (news, outvoted) = (postmortems.after(&flag, state_turn), postmortems.outvoted);
+            let first_turn =
+                |seat| self.record.state.occupants(seat).last().and_then(|it| it.from_turn);
+            let (news, outvoted) =
+                (postmortems.after(&flag, state_turn, first_turn), postmortems.outvoted);
             wants_snapshot |= may_hasten && !flag.minority.is_empty();
             if let Some((postmortem, suspects)) = news {
                 wants_snapshot |= postmortem.state_turn == state_turn;
@@ -180,6 +183,15 @@ impl Sequencer {
             }
         }
         wants_snapshot && state_turn.is_some()
+    }
+
+    /// Whether the seat's state of `turn` would be taken for that of its earlier game, which is on a side of a postmortem.
+    pub(super) fn would_pass_for_evidence(&self, seat: Seat, turn: TurnNumber) -> bool {
+        self.record.state.postmortems.iter().flat_map(|it| &it.all).any(|it| {
+            it.state_turn == Some(turn)
+                && self.detector.new_games.get(&seat) > Some(&it.turn)
+                && it.sides.iter().any(|side| side.seats.contains(seat))
+        })
     }
 
     /// Takes a seat's answer to [`RoomEffect::AskParts`]. Only its first counts.

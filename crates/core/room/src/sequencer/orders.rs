@@ -167,6 +167,31 @@ impl Sequencer {
 
     /// Parts a seat from its player, and drops whatever that player had asked for or left waiting.
     pub(super) fn unseat(&mut self, now: Time, seat: Seat) {
+        // As in `MatchState::hand_over`, a new field must be given its place here.
+        let Sequencer {
+            // These are not about a seat.
+            spec: _,
+            uploads_idle: _,
+            first_turn: _,
+            snapshot_every: _,
+            all_votes_closed: _,
+            withdrawals_told: _,
+            suspension: _,
+            // These are about a connection, and each new one begins them again.
+            reports_received: _,
+            owed_receipts: _,
+            told_of_departure: _,
+            // The evidence that the player has given stands.
+            collections: _,
+            // A bad upload counts against the seat until it is assigned.
+            uploads: _,
+            // These change below.
+            record: _,
+            inputs: _,
+            detector: _,
+            logins: _,
+            lifecycle: _,
+        } = self;
         self.detach(now, seat);
         self.inputs.restart(seat, &self.record.state);
         self.detector.forget_early(seat);

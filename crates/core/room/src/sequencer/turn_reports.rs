@@ -131,6 +131,14 @@ impl TurnReports {
         camps.find(|camp| 2 * camp.len() > self.reporters.len()).map(|camp| self.reporters - camp)
     }
 
+    /// Whether no hash has a majority once the `silent` seats are counted too, but their reports could give one that.
+    pub fn is_undecided(&self, silent: SeatSet) -> bool {
+        let Some(dissent) = &self.dissent else { return false };
+        let sizes = dissent.camps.iter().map(|&(_, seats)| (seats - dissent.equivocating).len());
+        let (largest, voters) = (sizes.max().unwrap_or(0), (self.reporters | silent).len());
+        2 * largest <= voters && 2 * (largest + (silent - self.reporters).len()) > voters
+    }
+
     /// The seats that a flag would point at: the minority, or every reporter if there is no
     /// majority.
     pub fn suspects(&self) -> SeatSet {

@@ -617,3 +617,42 @@ fn a_scan_that_never_ends_holds_the_last_turn_no_longer_than_a_missing_final_has
     table.run(20);
     assert!(table.room.is_ended());
 }
+
+fn minorities(table: &Table) -> Vec<ironfield_protocol::SeatSet> {
+    table.flags().iter().map(|(_, flag)| flag.minority).collect()
+}
+
+#[test]
+fn two_quick_liars_outvote_nobody() {
+    for fails_over in [false, true] {
+        let mut table = Table::playing(spec(8));
+        (0..2).for_each(|seat| table.report(seat, 0, WRONG));
+        for seat in 2..8 {
+            table.report(seat, 0, TRUE);
+            table.run(20);
+            if fails_over {
+                table.fail_over();
+                table.seat_everyone();
+            }
+        }
+        assert_eq!(table.flags()[0].0, 12, "the flag itself waits no longer");
+        assert_eq!(minorities(&table), [seats(&[]), seats(&[0, 1])]);
+    }
+}
+
+#[test]
+fn a_seat_is_outvoted_once_those_that_could_have_backed_it_no_longer_will() {
+    let changes: [fn(&mut Table); 2] =
+        [|table| table.act(3, Action::Leave), |table| table.report(3, 10, TRUE)];
+    for (change, late_by) in changes.into_iter().flat_map(|it| [(it, 20), (it, 700)]) {
+        let mut table = Table::playing(spec(4));
+        (0..).zip([TRUE, TRUE, WRONG]).for_each(|(seat, hash)| table.report(seat, 0, hash));
+        table.run(late_by);
+        table.fail_over();
+        table.seat_everyone();
+        table.run(20);
+        change(&mut table);
+        table.run(20);
+        assert_eq!(minorities(&table), [seats(&[]), seats(&[2])]);
+    }
+}

@@ -1,12 +1,14 @@
 //! The evidence of a divergence, and what a seat that reloads counts for.
 
 use crate::table::{TRUE, Table, claim, seats, spec};
-use ironfield_core_room::Evidence;
+use ironfield_core_room::{Evidence, Order};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::parts::Part;
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{Agreement, Digest, MatchSpec, Seat, SeatSet, TurnNumber, frame};
+use ironfield_protocol::{
+    Agreement, Digest, MatchSpec, PassGeneration, Seat, SeatSet, TurnNumber, frame,
+};
 
 const WRONG: u64 = 666;
 const STATE: &[u8] = &[1; 4000];
@@ -258,4 +260,41 @@ fn a_majority_cannot_hide_its_forgery_behind_earlier_flags_in_format_1() {
     (0..3).for_each(|seat| table.finish_with(seat, b"the majority wins"));
     table.run(50);
     assert_eq!(table.room.result().agreement, Some(Agreement::Disagreed));
+}
+
+#[test]
+fn a_sides_state_comes_only_from_the_game_that_gave_its_hash() {
+    for (is_reissued, fails_over) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut table = Table::playing(spec(2));
+        let turn = diverge(&mut table, &[1]);
+        let (seat, generation) = (Seat(1), PassGeneration(1));
+        if is_reissued {
+            table.order(Order::Reissue { seat, generation, player: None, token: 1 }).unwrap();
+        } else {
+            let login = table.sequencer.attach(table.now, seat);
+            table.format.scope(|| table.sequencer.log_in(seat, login));
+        }
+        table.run(1);
+        if fails_over {
+            table.fail_over();
+        }
+        table.seat_everyone();
+        (0..2).for_each(|seat| table.act(seat, Action::Vouch(claim(turn, TRUE, STATE))));
+        table.run(40);
+        table.asked.clone().into_iter().for_each(|it| upload(&mut table, it, STATE));
+        table.run(40);
+        assert_eq!(states(&table), both_states()[..1]);
+    }
+}
+
+#[test]
+fn a_tie_that_later_reports_have_broken_costs_the_honest_seat_no_postmortem() {
+    let mut table = Table::playing(spec(3));
+    [(0, TRUE), (2, WRONG)].into_iter().for_each(|(seat, hash)| table.report(seat, 0, hash));
+    table.run(20);
+    table.report(1, 0, TRUE);
+    for (odd, count) in [(2, 1), (0, 2), (0, 2)] {
+        diverge(&mut table, &[odd]);
+        assert_eq!(table.room.status().postmortems.len(), count);
+    }
 }

@@ -688,3 +688,32 @@ fn nobody_is_a_no_show_before_its_time_however_a_match_that_was_started_now_ends
         assert!(table.room.is_ended() && !table.room.result().seats[1].no_show);
     }
 }
+
+#[test]
+fn reissues_do_not_let_two_liars_outvote_a_snapshots_last_backer() {
+    let mut table = Table::playing(spec(7));
+    table.run_through(600);
+    for seat in 0..7 {
+        table.act(seat, Action::Vouch(claim(600, if seat < 2 { 666 } else { TRUE }, b"state")));
+    }
+    table.run(2);
+    (3..7).for_each(|seat| reissue(&mut table, seat, None));
+    table.run(2);
+    let minorities = Vec::from_iter(table.flags().into_iter().map(|it| it.1.minority));
+    assert_eq!((minorities, table.withdrawn[0]), (vec![seats(&[0, 1]), seats(&[])], 600));
+}
+
+#[test]
+fn a_newcomers_desync_gets_a_postmortem_though_its_forerunners_had_one() {
+    let mut table = playing(&["ann", "bob", "cat"]);
+    for turn in [100, 130] {
+        table.reporting = seats(&[0, 1]);
+        table.run_through(turn);
+        table.report(2, turn, 666);
+        table.run(2);
+        leave(&mut table, 2);
+        assign(&mut table, 2, "dan").unwrap();
+        table.join(2);
+    }
+    assert_eq!(table.room.status().postmortems.len(), 2);
+}

@@ -86,7 +86,8 @@ fn the_silent_and_the_lying_keep_no_snapshot_from_a_large_match_unless_they_are_
     }
     table.run(35);
     assert_eq!(table.room.status().snapshots, [50]);
-    assert!(table.flags().iter().all(|(_, flag)| flag.minority == SeatSet::all(40)));
+    let minorities = Vec::from_iter(table.flags().iter().map(|(_, it)| (it.turn, it.minority)));
+    assert_eq!(minorities, [(50, SeatSet::all(40)), (100, SeatSet::EMPTY)]);
     table.find_snapshot(u32::MAX);
     assert!(matches!(table.asked[..], [(79.., 50)]));
 }

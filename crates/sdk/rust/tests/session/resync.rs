@@ -144,3 +144,14 @@ fn parts_are_sent_only_when_the_room_asks() {
     let sent = parts::decode(parts).unwrap();
     assert_eq!((&*sent[0].name, sent[0].hash, sent.len()), ("Einheiten ⚔", 10.into(), 2));
 }
+
+#[test]
+fn a_majority_of_those_who_have_reported_so_far_puts_no_game_out_of_sync() {
+    let mut rig = Rig::playing(5);
+    let (turn, other, own) = go_wrong(&mut rig);
+    let hashes = (0..).map(Seat).zip([other, own, other]).collect();
+    rig.turn(0, &[], &[Event::Diverged(Divergence { turn, minority: SeatSet::EMPTY, hashes })]);
+    assert!(!rig.notices.contains(&Notice::OutOfSync { turn }));
+    rig.turn(0, &[], &[flag(turn, &[other, own, other])]);
+    assert!(rig.notices.contains(&Notice::OutOfSync { turn }));
+}
