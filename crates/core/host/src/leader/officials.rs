@@ -6,22 +6,20 @@
 
 use crate::api::call::Refusal;
 use crate::group::command::{self, Command, Slot};
+use crate::group::state::has_announcement;
 use crate::leader::state::{Leading, Led};
 use crate::leader::waiters::close;
 use ironfield_core_room::{Order, OrderError};
 use ironfield_protocol::format::Format;
-use ironfield_protocol::turn::{Event, Turn};
+use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedCloseReason, ToHost};
 use ironfield_protocol::{MatchId, frame};
 
 impl Leading<'_> {
     /// Refuses recorded turns that a replica of format 1 could not read.
     pub(super) fn require_format_of_turns(&self, framed: &[u8]) -> Result<(), Refusal> {
-        let mut events =
-            frame::each(framed).flatten().flat_map(Turn::parse).flat_map(|it| it.events());
-        let is_announcement =
-            |it| matches!(it, Event::Assigned { .. } | Event::BackendInput { .. });
-        if self.cx.formats.in_use == Format::FIRST && events.any(is_announcement) {
+        let mut turns = frame::each(framed).flatten().flat_map(Turn::parse);
+        if self.cx.formats.in_use == Format::FIRST && turns.any(|turn| has_announcement(&turn)) {
             return self.cx.require_format(Format(2), "the replay cannot be resumed");
         }
         Ok(())
