@@ -36,6 +36,8 @@ pub struct Registration {
 /// What a seat takes over from the match whose turns it begins with, and those turns do not say.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InheritedSeat {
+    /// The id of its player, in a match that names too few of them to have `players`.
+    pub player: Option<String>,
     /// Everybody who has had the seat, if it has changed hands.
     pub occupants: Vec<Occupant>,
     /// Whether its player left after the last of the turns, in a lobby or a pause.
@@ -115,9 +117,10 @@ impl Registration {
             return Err(RegistrationError::PlayerCount(spec.seats));
         }
         self.players.iter().filter(|id| !id.is_empty()).try_for_each(|id| check_player_id(id))?;
-        for (&seat, InheritedSeat { occupants, outcome, .. }) in &self.inherited {
+        for (&seat, InheritedSeat { player, occupants, outcome, .. }) in &self.inherited {
+            let mut ids = occupants.iter().flat_map(|it| &it.player).chain(player);
             if seat.0 >= spec.seats
-                || occupants.iter().flat_map(|it| &it.player).any(|id| check_player_id(id).is_err())
+                || ids.any(|id| check_player_id(id).is_err())
                 || occupants.iter().skip(1).any(|it| it.from_turn.is_none())
                 || outcome.as_ref().is_some_and(|(it, _)| it.0.len() > OUTCOME_BYTES_MAX)
             {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
 /// The most assignments of one match. Their occupants then fit in a replay's result.
-const ASSIGNMENTS_MAX: u32 = 2000;
+pub(crate) const ASSIGNMENTS_MAX: u32 = 2000;
 /// The most inputs of one match's backend. Their keys then take 300 KB of each checkpoint.
 const INPUTS_MAX: u32 = 16_384;
 

@@ -72,7 +72,7 @@ impl LogReader {
     /// The seats as they were at the cut, given the match's result so far, and its status if there is one.
     pub fn finish(self, result: &MatchResult, status: Option<&RoomStatus>) -> Heritage {
         let (state, all) = (&self.room.state, SeatSet::all(self.room.spec().seats));
-        let (turns, is_log_whole) = (state.turns, self.sequel.is_none());
+        let turns = state.turns;
         let Sequel { plays_on, mut departed, mut assigned_at } = self.sequel.unwrap_or_else(|| {
             Sequel { departed: status.map(departing).unwrap_or_default(), ..Sequel::default() }
         });
@@ -82,7 +82,7 @@ impl LogReader {
             let next_from = later.first().and_then(|it| it.from_turn);
             // An assignment at the cut is undone, and so is the `Left` that it wrote for a dropped player.
             match earlier.last().and_then(|it| it.exit).filter(|_| next_from == Some(turns)) {
-                Some(Exit::Left) if is_log_whole => departed.insert(seat),
+                Some(Exit::Left) if !plays_on => departed.insert(seat),
                 Some(Exit::Dropped) => departed.remove(seat),
                 _ => {}
             }
@@ -163,28 +163,35 @@ pub struct Heritage {
 impl Heritage {
     /// The ids of the players, or of their substitutes: none, unless every seat has one or is open.
     pub fn players(&self) -> Result<Vec<Option<String>>, HeritageError> {
-        let is_named = self.seats.iter().all(|it| it.open || it.player.is_some());
         match self.unlisted.first_key_value() {
-            _ if !is_named || self.seats.is_empty() => Ok(Vec::new()),
+            _ if !self.is_named() => Ok(Vec::new()),
             Some((&seat, &turn)) => Err(HeritageError::UnknownPlayer(seat, turn)),
             None => Ok(self.seats.iter().map(|it| it.player.clone()).collect()),
         }
+    }
+
+    fn is_named(&self) -> bool {
+        !self.seats.is_empty() && self.seats.iter().all(|it| it.open || it.player.is_some())
     }
 
     /// Completes a registration that has its players. A seat that it leaves open has no past.
     pub fn pass_on(&self, registration: &mut Registration) -> Result<(), HeritageError> {
         let (open, gone) = (registration.open_seats(), self.left | self.departed | self.removed);
         registration.removed = self.removed;
+        let keeps_names = registration.players.is_empty() && !self.is_named();
         for seat in (SeatSet::all(u8::MAX) - open).iter() {
             let SeatResult { player, mut occupants, outcome, turns_at_outcome, finished, .. } =
                 self.seats.get(seat.index()).cloned().unwrap_or_default();
+            if let Some(last) = occupants.last_mut().filter(|_| !self.removed.contains(seat)) {
+                last.exit = None;
+            }
             let heir = registration.players.get(seat.index());
             let is_replaced = heir.is_some() && heir != player.as_ref();
-            if heir.is_none() || self.unlisted.contains_key(&seat) {
+            if heir.is_none() && !keeps_names || self.unlisted.contains_key(&seat) {
                 occupants.clear();
             } else if is_replaced && gone.contains(seat) {
                 return Err(HeritageError::SeatGone(seat));
-            } else if occupants.iter().all(|it| it.from_turn.is_none()) {
+            } else if occupants.iter().all(|it| it.from_turn.is_none() && it.exit.is_none()) {
                 occupants.clear();
             } else if let Some(last) = occupants.last_mut().filter(|_| is_replaced) {
                 last.exit = Some(Exit::Substituted);
@@ -195,6 +202,7 @@ impl Heritage {
             // Whoever can come says again what it has to say.
             let is_bound = (gone - self.removed).contains(seat);
             let inherited = InheritedSeat {
+                player: player.filter(|_| keeps_names),
                 occupants,
                 has_departed: self.departed.contains(seat),
                 has_finished: finished && is_bound,

@@ -17,6 +17,7 @@ mod endings;
 mod heritage;
 mod hold;
 mod officials;
+mod players;
 mod postmortems;
 mod progress;
 mod record;

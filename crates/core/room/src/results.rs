@@ -1,5 +1,6 @@
 //! The saved facts behind a match's result, and the rule for whether its seats agree.
 
+use crate::players::Players;
 use crate::state::MatchState;
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::limits::REPORT_DELAY_TURNS_MAX;
@@ -8,7 +9,7 @@ use ironfield_protocol::{
     Agreement, MatchResult, Outcome, Remarks, Seat, SeatResult, SeatSet, TurnNumber, WonSnapshot,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// Who played, when, and what each seat said that the outcome was.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +17,7 @@ pub(crate) struct Results {
     pub created_unix_s: Option<u64>,
     pub started_unix_s: Option<u64>,
     pub ended_unix_s: Option<u64>,
-    pub players: BTreeMap<Seat, String>,
+    pub players: Players,
     pub outcomes: BTreeMap<Seat, GivenOutcome>,
     /// How many turns the match had when each seat was last reissued.
     pub reissued_at: BTreeMap<Seat, TurnNumber>,
@@ -54,18 +55,6 @@ impl GivenOutcome {
     /// date gains nothing, since an agreement needs the honest seats' outcomes in time too.
     pub fn date(&mut self, played: TurnNumber) {
         self.turns_played_max = self.turns_played_max.min(played);
-    }
-}
-
-impl Results {
-    /// The seats whose player also holds a lower seat, other than one in `left`.
-    pub fn second_seats(&self, left: SeatSet) -> SeatSet {
-        let mut holders = BTreeSet::new();
-        let is_second = |&(&seat, player): &(&Seat, &String)| match left.contains(seat) {
-            true => holders.contains(player),
-            false => !holders.insert(player.clone()),
-        };
-        self.players.iter().filter(is_second).map(|(&seat, _)| seat).collect()
     }
 }
 

@@ -7,7 +7,7 @@ use crate::report_log::ReportLog;
 use crate::state::MatchState;
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::api::{PauseCause, Phase, RoomStatus, SeatStatus};
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, TURN_BYTES_MAX};
 use ironfield_protocol::registration::{Policy, Registration};
@@ -99,6 +99,7 @@ impl Room {
         self.state.results.created_unix_s = created_unix_s;
         self.state.policy = registration.policy;
         self.state.saves.parent = registration.parent;
+        self.state.saves.inherited = registration.inherited;
         self.state.officials.removed = registration.removed;
     }
 
@@ -134,9 +135,14 @@ impl Room {
     /// Adds the next turn of a recorded log. On an error nothing changes.
     pub fn preload(&mut self, bytes: &[u8]) -> Result<(), PreloadError> {
         self.check_recorded(bytes)?;
+        let open = self.state.seating.open;
         self.add_turn(bytes).map_err(|_| PreloadError::Malformed(self.state.turns))?;
         // The starts and pauses in the log are history. They must not start this match.
         self.state.phase = Phase::Loading;
+        // Nor may its assignments fill a seat that this match leaves open.
+        if Needs::<3>::met_by_scope().is_some() {
+            self.state.seating.open = open;
+        }
         // Its flags are about other players.
         self.divergences.clear();
         Ok(())
@@ -194,6 +200,7 @@ impl Room {
                 let revoked = u32::from(officials.removed.contains(seat));
                 officials.revoke_passes_below(seat, PassGeneration(first.0 + revoked));
             }
+            self.state.inherit_seats();
         }
     }
 

@@ -8,7 +8,7 @@ mod handover;
 
 pub(crate) use handover::Handover;
 
-use crate::announcements::{Announcement, Waiting};
+use crate::announcements::{ASSIGNMENTS_MAX, Announcement, Waiting};
 use crate::state::MatchState;
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::format::{Needs, Since};
@@ -21,6 +21,7 @@ use std::collections::BTreeMap;
 
 /// The most substitutes that a result lists. Each further one takes the place of the one before.
 const SUBSTITUTES_LISTED: u32 = 500;
+const CHANGES_LISTED: usize = (ASSIGNMENTS_MAX + SUBSTITUTES_LISTED) as usize;
 
 /// How many input numbers each pass of an assigned seat may skip. That is enough to reconnect 1,000 times in one pause.
 const NUMBERS_TO_SKIP: u32 = 1 << 19;
@@ -111,6 +112,29 @@ impl Seating {
         }
     }
 
+    /// Takes over those who had the seat in a recorded log.
+    pub fn inherit(&mut self, seat: Seat, occupants: Vec<Occupant>) {
+        let Some(last) = occupants.last() else { return };
+        self.exits.extend(last.exit.map(|exit| (seat, exit)));
+        self.occupants.insert(seat, occupants);
+        self.forget_oldest_changes();
+    }
+
+    /// Makes inherited occupants give way, so that a result lists no more than one match alone can have had.
+    fn forget_oldest_changes(&mut self) {
+        let mut changes =
+            Vec::from_iter(self.occupants.values().flatten().flat_map(|it| it.from_turn));
+        let Some(excess) = changes.len().checked_sub(CHANGES_LISTED + 1) else { return };
+        let forgotten = Some(*changes.select_nth_unstable(excess).1);
+        self.occupants.retain(|_, all| {
+            if let Some(last) = all.iter().rposition(|it| it.from_turn <= forgotten) {
+                all.drain(..last);
+                all[0].from_turn = None;
+            }
+            all.iter().any(|it| it.from_turn.is_some())
+        });
+    }
+
     pub fn earlier_input_bytes(&self, seat: Seat) -> u32 {
         self.tenures.get(&seat).map_or(0, |it| it.earlier_input_bytes)
     }
@@ -125,9 +149,12 @@ impl Seating {
 impl MatchState {
     /// The seats that can be assigned.
     pub fn vacant(&self) -> SeatSet {
-        // Until the match starts, `dropped` is as a recorded log has left it.
-        let dropped = if self.phase == Phase::Waiting { SeatSet::EMPTY } else { self.dropped };
-        self.seating.open | self.left | self.attendance.leaving | dropped
+        self.seating.open | self.left | self.attendance.leaving | self.dropped_here()
+    }
+
+    /// Until the match starts, `dropped` is as a recorded log has left it.
+    pub fn dropped_here(&self) -> SeatSet {
+        if self.phase == Phase::Waiting { SeatSet::EMPTY } else { self.dropped }
     }
 
     /// Whether the seat was somebody else's at `turn`.
@@ -232,6 +259,7 @@ impl MatchState {
         occupants.pop();
         occupants.extend((!self.seating.open.contains(seat)).then_some(former));
         occupants.push(Occupant { from_turn: Some(self.turns), ..Occupant::default() });
+        self.seating.forget_oldest_changes();
     }
 
     fn present_occupant(&self, seat: Seat) -> Occupant {

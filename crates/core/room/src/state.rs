@@ -340,7 +340,7 @@ impl MatchState {
     /// Completes the turn that is being added.
     pub fn advance(&mut self, link: Link, spec: &MatchSpec) {
         if std::mem::take(&mut self.snapshot_due) {
-            let barred = self.left | self.results.second_seats(self.left);
+            let barred = self.left | self.results.players.second_seats(self.left);
             self.snapshot_votes.open(self.turns, link, self.playing, barred, spec);
             let retired = self.snapshot_votes.withdrawals.retired.iter();
             let loaders = retired.map(|won| self.possible_loaders(won, spec.seats)).collect();
@@ -364,7 +364,8 @@ impl MatchState {
         [
             (self.left, Presence::Left),
             (self.seating.open, Presence::Open),
-            (self.dropped, Presence::Dropped),
+            (self.dropped_here() & self.attendance.leaving, Presence::Left),
+            (self.dropped_here(), Presence::Dropped),
             (self.attendance.connected, Presence::Connected),
             (self.attendance.seen, Presence::Away),
         ]

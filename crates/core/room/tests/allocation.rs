@@ -2,7 +2,9 @@
 
 use ironfield_core_room::{Room, Sequencer, UploadPolicy};
 use ironfield_protocol::client::Action;
-use ironfield_protocol::{MatchSpec, Seat, Time};
+use ironfield_protocol::registration::Registration;
+use ironfield_protocol::turn::{Event, TurnWriter};
+use ironfield_protocol::{Link, MatchSpec, Seat, Time};
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
@@ -47,4 +49,21 @@ fn a_turn_with_inputs_allocates_nothing() {
         assert_eq!(sequencer.poll(now, &room), None);
     }
     assert_eq!(ALLOCATIONS.get(), 0);
+}
+
+#[test]
+fn a_recorded_vote_allocates_nothing_for_each_player() {
+    let spec = MatchSpec::with_seats(250);
+    let (mut link, mut room) = (Link::genesis(&spec), Room::new(spec, true));
+    let players = (0..250).map(|seat| format!("player {}", seat / 2)).collect();
+    room.register(Registration { players, ..Registration::default() }, None);
+    ALLOCATIONS.set(0);
+    for number in 0..100 {
+        let mut turn = Vec::new();
+        let mut writer = TurnWriter::new(&mut turn, number);
+        writer.event(Event::SnapshotDue);
+        link = writer.finish(link);
+        room.preload(&turn).unwrap();
+    }
+    assert!(ALLOCATIONS.get() < 1000, "{} allocations", ALLOCATIONS.get());
 }

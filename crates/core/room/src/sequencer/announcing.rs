@@ -5,10 +5,11 @@ use super::record_builder::RecordBuilder;
 use crate::announcements::{Announcement, HEADER_BYTES, Waiting};
 use crate::officials::{OrderError, Vacancy};
 use crate::record::Note;
+use ironfield_protocol::api::Phase;
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::registration::check_player_id;
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{InputSeq, PassGeneration, Seat, Time, TurnNumber};
+use ironfield_protocol::{InputSeq, PassGeneration, Seat, SeatSet, Time, TurnNumber};
 
 /// How many input numbers a seat must have left to be assigned. That is over four hours of one in each
 /// turn, at the highest rate.
@@ -90,6 +91,9 @@ impl Sequencer {
 impl RecordBuilder {
     /// Puts every announcement that waits in the turn that is being written.
     pub fn add_announcements(&mut self) {
+        if self.state.phase == Phase::Waiting {
+            close_recorded_log(self);
+        }
         // Applying its event takes each out of the queue.
         while let Some(Waiting { announcement, leaver }) =
             self.state.announcements.waiting.front().cloned()
@@ -106,5 +110,18 @@ impl RecordBuilder {
             self.announced_bytes += len + HEADER_BYTES;
             self.event(event);
         }
+    }
+}
+
+/// Says what a recorded log has left unsaid, in the turn that starts the match which goes on from it.
+fn close_recorded_log(record: &mut RecordBuilder) {
+    let state = &record.state;
+    // Ahead of `Started`, these are seats that left the recorded match, and not no-shows of this one.
+    for seat in ((state.saves.departed & state.attendance.leaving) - state.left).iter() {
+        record.event(Event::Left { seat });
+    }
+    // A seat that has loaded the last turn's snapshot has no report with which to end its lag.
+    if !record.state.lagging.is_empty() {
+        record.event(Event::Lagging { seats: SeatSet::EMPTY });
     }
 }

@@ -261,6 +261,10 @@ impl Lifecycle {
         (self.away_since[seat], self.unanswerable_turns[seat]) = (now, 0);
     }
 
+    pub fn is_end_requested(&self) -> bool {
+        self.end_requested
+    }
+
     pub fn request_end(&mut self) {
         self.end_requested = true;
         self.next_review = Time::ZERO;

@@ -52,6 +52,8 @@ impl Sequencer {
         let state = &self.record.state;
         match state.phase {
             _ if state.saves.suspended_at.is_some() => return Ok(()),
+            // An end that came first stands, unless it is lost with this leader. The caller asks again.
+            Phase::Playing | Phase::Paused if self.lifecycle.is_end_requested() => return Ok(()),
             Phase::Playing | Phase::Paused => {}
             Phase::Loading | Phase::Waiting => return Err(OrderError::NotStarted),
             _ => return Err(OrderError::Over),

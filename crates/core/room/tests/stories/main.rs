@@ -2,9 +2,11 @@
 
 mod divergence;
 mod endings;
+mod forks;
 mod inputs;
 mod late_outcomes;
 mod lifecycle;
+mod lineages;
 mod logins;
 mod officials;
 mod postmortems;

@@ -384,3 +384,11 @@ fn the_snapshot_of_an_officials_pause_is_archived_by_the_next_leader_whenever_it
         assert_eq!(table.room.phase(), Phase::Paused);
     }
 }
+
+#[test]
+fn a_suspension_does_not_override_an_end_that_came_first() {
+    let mut table = Table::playing(spec(2));
+    table.sequencer.request_end();
+    suspend(&mut table).unwrap();
+    assert_eq!((table.room.phase(), table.room.is_suspended()), (Phase::Ending, false));
+}

@@ -1,0 +1,314 @@
+//! A fork has the seats that its parent had at its turn.
+
+use crate::table::{Table, spec};
+use ironfield_client::{Game, adjudicate};
+use ironfield_core_room::{
+    Announcement, Heritage, HeritageError, LogReader, Order, OrderError, Room, UploadPolicy,
+    Vacancy,
+};
+use ironfield_protocol::api::{Phase, Presence};
+use ironfield_protocol::client::Action;
+use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::registration::{Policy, Registration};
+use ironfield_protocol::replay::{Header, Replay};
+use ironfield_protocol::turn::Turn;
+use ironfield_protocol::{Digest, MatchSpec, Seat, StateHash, TurnNumber};
+
+pub const ALL: TurnNumber = TurnNumber::MAX;
+
+/// A lobby with these players. An empty id leaves its seat open.
+pub fn lobby(spec: MatchSpec, players: &[&str], policy: Policy) -> Table {
+    let (mut room, players) =
+        (Room::new(spec, false), players.iter().map(|&it| it.into()).collect());
+    room.register(Registration { players, policy, ..Registration::default() }, None);
+    Table::around(room, UploadPolicy::OnDemand)
+}
+
+/// Everybody comes who can, and a tick goes by.
+pub fn gather(table: &mut Table) {
+    for (seat, status) in (0..).zip(table.room.status().seats) {
+        if !status.vacant {
+            table.join(seat);
+            table.reporting.insert(Seat(seat));
+        }
+    }
+    table.run(1);
+}
+
+fn playing(players: &[&str], policy: Policy) -> Table {
+    let mut table = lobby(spec(players.len() as u8), players, policy);
+    gather(&mut table);
+    table.run(19);
+    table
+}
+
+pub fn assign(table: &mut Table, seat: u8, player: &str) -> Result<(), OrderError> {
+    let (seat, Digest(digest)) = (Seat(seat), Digest::of(player.as_bytes()));
+    table.order(Order::Announce {
+        needs: Needs::met_by(table.format).unwrap(),
+        key: u64::from_le_bytes(*digest.first_chunk().unwrap()),
+        announcement: Announcement::Assignment { seat, player: Some(player.into()), data: vec![] },
+        vacancy: Some(Vacancy {
+            generation: table.room.pass_generation(seat),
+            turns: table.room.turns(),
+        }),
+    })
+}
+
+/// Suspends a match, and waits for no snapshot.
+pub fn suspend(table: &mut Table) {
+    table.sequencer.suspend(table.now, Needs::met_by(table.format).unwrap()).unwrap();
+    table.run(1);
+    end(table);
+}
+
+pub fn end(table: &mut Table) {
+    table.sequencer.request_end();
+    table.run(30);
+}
+
+fn heritage(parent: &Table, turns: TurnNumber) -> Heritage {
+    let mut reader = LogReader::new(parent.room.spec().clone(), turns);
+    parent.turns.iter().for_each(|it| _ = reader.read(&Turn::parse(it).unwrap()).unwrap());
+    // An ended match has a replay, which says no more than its turns and its result.
+    let status = (!parent.room.is_ended()).then(|| parent.room.status());
+    reader.finish(&parent.room.result(), status.as_ref())
+}
+
+/// Forks a match as the API does, with the players that `recast` leaves.
+pub fn fork_with(
+    parent: &Table,
+    turns: TurnNumber,
+    recast: impl FnOnce(&mut [Option<String>]),
+) -> Result<Table, HeritageError> {
+    let heritage = heritage(parent, turns);
+    let mut players = heritage.players()?;
+    recast(&mut players);
+    let (players, policy) = (Registration::players_of(&players).unwrap(), parent.room.policy());
+    let mut registration = Registration { players, policy, ..Registration::default() };
+    heritage.pass_on(&mut registration)?;
+    registration.check(parent.room.spec()).unwrap();
+    let (format, turns) = (parent.format, parent.turns[..heritage.turns as usize].to_vec());
+    let mut room = Room::new(parent.room.spec().clone(), true);
+    format.scope(|| {
+        room.register(format.read_tagged(&format.tagged(&registration)).unwrap().1, None);
+        turns.iter().for_each(|turn| room.preload(turn).unwrap());
+        room.finish_loading();
+    });
+    let mut table = Table::around(room, UploadPolicy::OnDemand);
+    (table.format, table.turns) = (format, turns);
+    Ok(table)
+}
+
+pub fn fork(parent: &Table, turns: TurnNumber) -> Table {
+    fork_with(parent, turns, |_| {}).unwrap()
+}
+
+/// Each seat's player, in brackets if it has gone.
+fn cast(table: &Table) -> String {
+    let seats = table.room.result().seats.into_iter().zip(table.room.status().seats);
+    let names = seats.map(|(result, status)| match result.player {
+        None if result.open => "-".into(),
+        player if status.vacant => format!("({})", player.unwrap_or_default()),
+        player => player.unwrap_or_default(),
+    });
+    Vec::from_iter(names).join(" ")
+}
+
+/// Bob leaves in turn 20. In turn 30 dan gets his seat, and eve an open one.
+fn backfilled(format: Format) -> Table {
+    let mut table = lobby(spec(4), &["ann", "bob", "cat", ""], Policy::default());
+    table.format = format;
+    gather(&mut table);
+    table.run(19);
+    table.act(1, Action::Leave);
+    table.run(10);
+    assign(&mut table, 1, "dan").unwrap();
+    assign(&mut table, 3, "eve").unwrap();
+    table.run(10);
+    suspend(&mut table);
+    table
+}
+
+#[test]
+fn a_rewind_of_a_fork_has_the_players_of_its_turn() {
+    let resumed = fork(&fork(&backfilled(Format::NEWEST), ALL), ALL);
+    let casts = [20, 25, 31].map(|turns| cast(&fork(&resumed, turns)));
+    assert_eq!(casts, ["ann bob cat -", "ann (bob) cat -", "ann dan cat eve"]);
+}
+
+#[test]
+fn a_fork_that_lists_no_former_players_is_not_rewound_to_their_turns() {
+    let resumed = fork(&backfilled(Format(2)), ALL);
+    let refusal = fork_with(&resumed, 30, |_| {}).err();
+    assert_eq!(refusal, Some(HeritageError::UnknownPlayer(Seat(1), 30)));
+    assert_eq!(cast(&fork(&resumed, 31)), "ann dan cat eve");
+}
+
+#[test]
+fn a_fork_may_leave_open_a_seat_that_its_parent_had_assigned() {
+    let mut table = fork_with(&backfilled(Format::NEWEST), ALL, |it| it[3] = None).unwrap();
+    assert_eq!(cast(&table), "ann dan cat -");
+    assert_eq!(assign(&mut table, 3, "fay"), Ok(()));
+}
+
+#[test]
+fn seats_that_go_in_a_last_pause_stay_gone_in_a_fork_and_in_its_rewind_and_are_no_no_shows() {
+    for close in [|_: &mut Table| {}, end, suspend] {
+        let strict = Policy { end_on_no_show: true, ..Policy::default() };
+        let mut parent = playing(&["ann", "bob", "cat", "dan"], strict);
+        parent.pause().unwrap();
+        parent.run(2);
+        parent.act(2, Action::Leave);
+        parent.order(Order::Remove(Seat(3), Default::default())).unwrap();
+        parent.run(2);
+        close(&mut parent);
+        let mut table = fork(&parent, ALL);
+        let start = table.room.turns();
+        assert_eq!(cast(&table), "ann bob (cat) (dan)");
+        gather(&mut table);
+        table.run(5);
+        assert!(table.room.phase() == Phase::Playing && !table.room.result().seats[2].no_show);
+        let rewound = fork(&table, start);
+        assert_eq!(cast(&rewound), "ann bob (cat) (dan)");
+        assert!(rewound.room.result().seats[3].removed);
+    }
+}
+
+#[test]
+fn a_loser_cannot_hold_open_the_fork_of_a_game_whose_winner_has_left() {
+    let mut parent = playing(&["ann", "bob"], Policy::default());
+    parent.finish_with(0, b"ann wins");
+    parent.act(0, Action::Leave);
+    parent.run(5);
+    assert_eq!(fork(&parent, 20).room.result().seats[0].outcome, None);
+    let mut table = fork(&parent, ALL);
+    gather(&mut table);
+    table.run(140);
+    assert!(table.room.is_ended());
+    assert_eq!(table.room.result().seats[0], parent.room.result().seats[0]);
+}
+
+#[test]
+fn a_fork_does_not_wait_for_a_player_because_its_parent_did() {
+    let mut parent =
+        playing(&["ann", "bob", "cat"], Policy { disconnect_pause_s: 20, ..Policy::default() });
+    parent.vanish(2);
+    parent.run(60);
+    assert_eq!(parent.room.phase(), Phase::Paused);
+    suspend(&mut parent);
+    let mut table = fork(&parent, ALL);
+    gather(&mut table);
+    assert_eq!(table.room.phase(), Phase::Playing);
+}
+
+#[test]
+fn a_player_who_was_dropped_from_the_parent_is_connected_in_the_forks_lobby() {
+    let mut parent = playing(&["ann", "bob"], Policy::default());
+    parent.vanish(1);
+    parent.run(10 * parent.room.spec().drop_after_s + 10);
+    assert_eq!(parent.room.status().seats[1].presence, Presence::Dropped);
+    let mut table = fork(&parent, ALL);
+    table.join(1);
+    table.run(1);
+    assert_eq!(table.room.status().seats[1].presence, Presence::Connected);
+}
+
+#[test]
+fn a_fork_keeps_the_players_of_a_match_that_names_only_some() {
+    let mut parent = Table::playing(spec(3));
+    parent.act(2, Action::Leave);
+    parent.run(1);
+    assign(&mut parent, 2, "dan").unwrap();
+    parent.run(1);
+    let table = fork(&parent, ALL);
+    assert_eq!([cast(&table), cast(&fork(&table, 1))], ["  dan", "  "]);
+}
+
+#[test]
+fn a_line_of_forks_lists_no_more_occupants_than_one_match_can_have() {
+    let mut table = playing(&["ann", "bob"], Policy::default());
+    for sitting in 0..2 {
+        for count in 0..1400 {
+            table.order(Order::Remove(Seat(1), table.room.pass_generation(Seat(1)))).unwrap();
+            assign(&mut table, 1, &format!("{sitting} {count}")).unwrap();
+            table.run(1);
+        }
+        table = fork(&table, ALL);
+        gather(&mut table);
+    }
+    assert_eq!(table.room.result().seats[1].occupants.len(), 2501);
+    assert_eq!(cast(&fork(&table, 1021)), "ann 0 1000");
+    assert!(matches!(fork_with(&table, 30, |_| {}), Err(HeritageError::UnknownPlayer(..))));
+}
+
+/// A game that the first input wins.
+struct Buzzer(Option<u8>);
+
+impl Game for Buzzer {
+    fn begin(_: &MatchSpec) -> Buzzer {
+        Buzzer(None)
+    }
+
+    fn step(&mut self, turn: &Turn) {
+        self.0 = self.0.or(turn.inputs().next().map(|it| it.seat.0));
+    }
+
+    fn hash(&self) -> StateHash {
+        crate::table::TRUE.into()
+    }
+
+    fn save(&self) -> Vec<u8> {
+        Vec::from_iter(self.0)
+    }
+
+    fn load(state: &[u8]) -> Option<Buzzer> {
+        Some(Buzzer(state.first().copied()))
+    }
+}
+
+fn former_players_who_forfeit(table: &Table) -> Vec<String> {
+    let mut replay = Replay::new(Header { spec: table.room.spec().clone(), ..Header::default() });
+    table.turns.iter().for_each(|turn| replay.push(turn).unwrap());
+    replay.set_result(Some(table.room.result()));
+    let ruling = adjudicate(&replay, |game: &Buzzer| Some(vec![game.0?])).unwrap();
+    ruling.former_occupants.into_iter().filter(|it| it.forfeits).flat_map(|it| it.player).collect()
+}
+
+#[test]
+fn a_replaced_player_gets_the_same_ruling_in_two_sittings_as_in_one() {
+    for (sittings, is_decided) in
+        [(1, true), (2, true), (3, true), (1, false), (2, false), (3, false)]
+    {
+        let mut table = playing(&["ann", "bob", "cat"], Policy::default());
+        table.act(2, Action::Leave);
+        table.run(2);
+        assign(&mut table, 2, "dan").unwrap();
+        gather(&mut table);
+        for _ in 1..sittings {
+            suspend(&mut table);
+            assert_eq!(former_players_who_forfeit(&table), [""; 0]);
+            table = fork(&table, ALL);
+            gather(&mut table);
+        }
+        if is_decided {
+            table.act(0, Action::Input { seq: 1, payload: b"" });
+            table.run(1);
+        }
+        end(&mut table);
+        let quitters = Vec::from_iter((!is_decided).then_some("cat"));
+        assert_eq!(former_players_who_forfeit(&table), quitters, "in {sittings} sittings");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a loser has delayed the start")]
+fn a_loser_who_pretends_to_load_delays_a_forks_start_by_no_more_than_two_minutes() {
+    let mut parent = playing(&["ann", "bob"], Policy::default());
+    parent.run(12_000);
+    let mut table = fork(&parent, ALL);
+    table.join(0);
+    table.sequencer.attach(table.now, Seat(1));
+    table.run(10 * (table.room.spec().start_timeout_s + 121));
+    assert!(table.room.phase() == Phase::Playing, "a loser has delayed the start");
+}
