@@ -207,14 +207,16 @@ impl Node {
         let id = status.id;
         let Some(log) = log else { return Ok(status) };
         let mut pieces = log.pieces().await?;
-        while status.room.phase == Phase::Loading
-            && let Some((Piece { turns, end, is_last }, rest)) = pieces.next().await?
-        {
+        while status.room.phase == Phase::Loading {
+            let (Piece { turns, end, is_last }, rest) = pieces.next().await?;
             pieces = rest;
             if is_last || status.room.turns < end {
                 let preload =
                     AtLeader(Call::Preload { id, turns, last: is_last && then == Loading::Ends });
                 status = status_in(self.call_cell(id.cell(), &preload).await??)?;
+            }
+            if is_last {
+                break;
             }
         }
         Ok(status)
@@ -287,7 +289,7 @@ fn fingerprint(
     log: Option<&Recorded>,
 ) -> Digest {
     let mut bytes = Vec::new();
-    let last_piece = log.map(|log| &log.last_piece);
+    let last_piece = log.map(|log| &log.last_piece).filter(|piece| !piece.is_empty());
     frame::put_value(&mut bytes, &(&request.spec, seed, &request.label, request.cell, last_piece));
     request.spec.oldest_format().scope(|| frame::put_value(&mut bytes, registration));
     request.region.iter().for_each(|region| frame::put_value(&mut bytes, region));

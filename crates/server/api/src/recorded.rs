@@ -103,22 +103,22 @@ pub struct Pieces {
 
 impl Pieces {
     /// Reads the next piece on a blocking thread, and returns it with the reader for the rest.
-    pub async fn next(mut self) -> Result<Option<(Piece, Pieces)>> {
-        blocking(move || Ok(self.cut()?.map(|piece| (piece, self)))).await
+    pub async fn next(mut self) -> Result<(Piece, Pieces)> {
+        blocking(move || Ok((self.cut()?, self))).await
     }
 
-    fn cut(&mut self) -> Result<Option<Piece>> {
+    fn cut(&mut self) -> Result<Piece> {
         while self.count < self.wanted
             && let Some(turn) = self.turns.next_turn().map_err(refused)?
         {
             let full = add_to(&mut self.piece, turn.bytes());
             self.count += 1;
             if !full.is_empty() {
-                return Ok(Some(Piece { turns: full.into(), end: self.count - 1, is_last: false }));
+                return Ok(Piece { turns: full.into(), end: self.count - 1, is_last: false });
             }
         }
         let turns = Bytes::from(std::mem::take(&mut self.piece));
-        Ok((!turns.is_empty()).then_some(Piece { turns, end: self.count, is_last: true }))
+        Ok(Piece { turns, end: self.count, is_last: true })
     }
 }
 

@@ -212,8 +212,7 @@ async fn resume(
     let label = label.unwrap_or(header.label);
     let request =
         CreateMatch { spec: header.spec, label, players, policy, cell, region, ticket_ttl_s };
-    let log = Some(&log).filter(|it| it.heritage.turns > 0);
-    node.create(key.as_deref(), request, Seed::Given, log).await.map(created)
+    node.create(key.as_deref(), request, Seed::Given, Some(&log)).await.map(created)
 }
 
 async fn fork(

@@ -10,7 +10,7 @@ use crate::matches::Inspect;
 use crate::recorded::{Recorded, blocking};
 use crate::replays::Download;
 use crate::{Error, Node, Result, leader, passes};
-use ironfield_core_host::{Refusal, SaveCall, heritable};
+use ironfield_core_host::{NewMatch, Refusal, SaveCall, heritable};
 use ironfield_core_room::Heritage;
 use ironfield_protocol::api::{ArchivedSnapshot, Created, MatchStatus, Phase, Relative};
 use ironfield_protocol::{Digest, MatchId, Seat, SeatResult, SeatSet, TurnNumber};
@@ -23,54 +23,74 @@ impl Node {
         key: Option<&[u8]>,
         request: ForkRequest,
     ) -> Result<Created> {
-        let inspect = async || self.call_cell(self.cell_to_read(id), &Inspect(id)).await;
-        let parent = inspect().await?;
-        // A bad request is refused before any turn is fetched.
-        let settings = request.settings(&parent, &Heritage::default())?;
-        let lifetime = passes::lifetime(settings.ticket_ttl_s)?;
-        let asked = new_match(&settings, None)?;
-        let left_open = asked.registration.open_seats();
-        let needs = self.call_cell(self.cell_to_read(id), &EnsureUpgraded).await?;
-
-        let plan = self.turns_of(&parent, request.turns).await.and_then(|log| {
-            Ok((new_match(&request.settings(&parent, &log.heritage)?, Some(&log))?, log))
-        });
-        let (mut wanted, log, making) = match plan {
-            Ok((wanted, log)) => (wanted, Some(log), Making::InFormat2),
+        let (mut wanted, lifetime) =
+            (request.without_parent()?, passes::lifetime(request.ticket_ttl_s)?);
+        let left_open = wanted.registration.open_seats();
+        let (log, making) = match self.plan_fork(id, &request).await {
+            Ok((planned, log)) => {
+                wanted = planned;
+                (Some(log), Making::InFormat2)
+            }
             // An earlier try may have made the fork, before the parent came to this.
-            Err(why) if key.is_some() => (asked, None, Making::Never(why)),
+            Err(why) if key.is_some() => (None, Making::Never(why)),
             Err(why) => return Err(why),
         };
         wanted.key = key.map(|key| (Digest::of(key), request.fingerprint(id)));
-        wanted.recorded = true;
-        wanted.registration.parent =
-            log.as_ref().map(|it| Relative { id, turns: it.heritage.turns });
         let meant = wanted.registration.parent;
         let mut fork = self.run_creation(wanted, making).await?;
         let turns = fork.parent.or(meant).ok_or_else(leader::unexpected)?.turns;
+        let is_loading = fork.room.phase == Phase::Loading;
         let log = match log.filter(|it| it.heritage.turns == turns) {
             Some(log) => log,
-            None => self.turns_of(&inspect().await?, Some(turns)).await?,
+            None if is_loading || fork.turns_lost || fork.room.turns < turns => {
+                self.turns_of(&self.inspect(id).await?, Some(turns)).await?
+            }
+            None => self.turns_of(&fork, Some(turns)).await?,
         };
-
-        if fork.room.phase == Phase::Loading {
-            let archiving = async {
-                if !parent.room.phase.is_over() {
-                    self.archive_snapshot(needs, id, turns).await?;
-                }
-                Ok(())
-            };
-            (fork, ()) =
-                tokio::try_join!(self.preload(fork, Some(&log), Loading::GoesOn), archiving)?;
-            // The status is read afresh, so as to heed every withdrawal so far.
-            let snapshot = self.hand_down(&inspect().await?, &fork, turns).await?;
-            self.call_cell(self.cell_to_read(id), &AddFork(id, Relative { id: fork.id, turns }))
-                .await?;
-            let finish = SaveCall::FinishFork(snapshot.map(Box::new));
-            fork = self.call_until_done(needs, fork.id, finish).await?;
+        if is_loading {
+            fork = self.load_fork(id, fork, &log).await?;
         }
         let open: SeatSet = seats_at(&fork, turns).filter(|it| it.1.open).map(|it| it.0).collect();
         self.with_first_passes(fork, open | left_open, Some(&log), lifetime).await
+    }
+
+    pub(super) async fn inspect(&self, id: MatchId) -> Result<MatchStatus> {
+        self.call_cell(self.cell_to_read(id), &Inspect(id)).await
+    }
+
+    /// The fork that the request would make of the match as it is now, and its turns.
+    async fn plan_fork(&self, id: MatchId, request: &ForkRequest) -> Result<(NewMatch, Recorded)> {
+        let parent = self.inspect(id).await?;
+        // A bad request is refused before any turn is fetched.
+        new_match(&request.settings(&parent, &Heritage::default())?, None)?;
+        self.call_cell(self.cell_to_read(id), &EnsureUpgraded).await?;
+        let log = self.turns_of(&parent, request.turns).await?;
+        let mut wanted = new_match(&request.settings(&parent, &log.heritage)?, Some(&log))?;
+        wanted.registration.parent = Some(Relative { id, turns: log.heritage.turns });
+        Ok((wanted, log))
+    }
+
+    /// Gives a fork the turns of its parent, whose id is `id`, and the nearest snapshot.
+    async fn load_fork(
+        &self,
+        id: MatchId,
+        fork: MatchStatus,
+        log: &Recorded,
+    ) -> Result<MatchStatus> {
+        let (cell, turns) = (self.cell_to_read(id), log.heritage.turns);
+        let needs = self.call_cell(cell, &EnsureUpgraded).await?;
+        let archiving = async {
+            if !self.inspect(id).await?.room.phase.is_over() {
+                self.archive_snapshot(needs, id, turns).await?;
+            }
+            Ok(())
+        };
+        let (fork, ()) =
+            tokio::try_join!(self.preload(fork, Some(log), Loading::GoesOn), archiving)?;
+        // The status is read afresh, so as to heed every withdrawal so far.
+        let snapshot = self.hand_down(&self.inspect(id).await?, &fork, turns).await?;
+        self.call_cell(cell, &AddFork(id, Relative { id: fork.id, turns })).await?;
+        self.call_until_done(needs, fork.id, SaveCall::FinishFork(snapshot.map(Box::new))).await
     }
 
     /// Fetches and checks the turns that a match had at this status, or the first `wanted` of them.

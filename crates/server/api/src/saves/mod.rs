@@ -10,7 +10,7 @@ use crate::leader::{AtLeader, status_in};
 use crate::matches::{Inspect, unless_cut_off};
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, OrderError, Refusal, Reply, SaveCall};
-use ironfield_protocol::api::{Forks, MatchStatus, Phase};
+use ironfield_protocol::api::{Forks, MatchStatus, Phase, ProblemCode};
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::{MatchId, TurnNumber};
 use rpcs::{EnsureUpgraded, ListForks};
@@ -41,14 +41,35 @@ impl Node {
             return Err(Error::conflict(OrderError::Over));
         }
         let needs = self.call_cell(id.cell(), &EnsureUpgraded).await?;
-        self.archive_snapshot(needs, id, room.turns).await
+        let status = self.archive_snapshot(needs, id, room.turns).await?;
+        // A match keeps only its last few votes, which an outage of the archive can outlast.
+        let are_votes_gone = status.room.snapshots.first() >= Some(&room.turns);
+        let archived = status.archived_snapshots.last().map(|it| &it.claim.turn);
+        if are_votes_gone && (archived.is_none() || archived < room.snapshots.last()) {
+            return Err(Error::unavailable(
+                "the match's snapshot did not reach the archive before newer ones replaced it; ask again",
+            ));
+        }
+        Ok(status)
     }
 
     pub(crate) async fn forks(&self, id: MatchId) -> Result<Forks> {
         let cell = self.cell_to_read(id);
         self.call_cell(cell, &Inspect(id)).await?;
         self.call_cell(cell, &EnsureUpgraded).await?;
-        Ok(Forks { forks: self.call_cell(cell, &ListForks(id)).await? })
+        let mut forks = Vec::new();
+        // A fork that was given up while it loaded, and was then made again, has a note from each time.
+        for notes in self.call_cell(cell, &ListForks(id)).await?.chunk_by(|a, b| a.id == b.id) {
+            let mut fork = notes[0];
+            if notes.len() > 1 {
+                fork.turns = match self.inspect(fork.id).await {
+                    Err(error) if error.code() == ProblemCode::NotFound => fork.turns,
+                    status => status?.parent.map_or(fork.turns, |it| it.turns),
+                };
+            }
+            forks.push(fork);
+        }
+        Ok(Forks { forks })
     }
 
     /// Returns a live match's status, once the newest snapshot below `before` that a seat can deliver is archived.

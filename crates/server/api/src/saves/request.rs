@@ -1,9 +1,10 @@
 //! The body of `POST /v1/matches/{id}/fork`. Whatever it leaves out is as in the parent.
 
 use crate::{Error, Result};
+use ironfield_core_host::NewMatch;
 use ironfield_core_room::Heritage;
 use ironfield_protocol::api::{CreateMatch, MatchStatus};
-use ironfield_protocol::registration::Policy;
+use ironfield_protocol::registration::{Policy, Registration};
 use ironfield_protocol::{CellId, Digest, MatchId, MatchSpec, TurnNumber};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,7 @@ pub struct ForkRequest {
     policy: Policy,
     cell: Option<CellId>,
     region: Option<String>,
-    ticket_ttl_s: Option<u32>,
+    pub ticket_ttl_s: Option<u32>,
     /// The body itself, since parsed settings cannot tell one that was left out from its default.
     #[serde(skip)]
     body: Value,
@@ -35,6 +36,23 @@ impl ForkRequest {
             ));
         }
         Ok(ForkRequest { body, ..self })
+    }
+
+    /// As much of the fork as needs no parent, which is enough to find one that an earlier try has made.
+    pub fn without_parent(&self) -> Result<NewMatch> {
+        let players = Registration::players_of(self.players.as_deref().unwrap_or_default());
+        Ok(NewMatch {
+            spec: MatchSpec::default(),
+            label: String::new(),
+            registration: Registration {
+                players: players.map_err(Error::bad_request)?,
+                ..Registration::default()
+            },
+            recorded: true,
+            key: None,
+            cell: self.cell,
+            region: self.region.clone(),
+        })
     }
 
     /// The settings of the fork of `parent` that has this heritage.

@@ -395,3 +395,69 @@ fn a_replay_whose_turns_are_refused_leaves_no_match() {
     let too_new = |turn: &mut TurnWriter| turn.event(Event::BackendInput { payload: vec![] });
     assert_upload_refused(&lab.api(1), too_new, 409, "format 2");
 }
+
+#[test]
+fn a_seat_that_was_removed_from_a_lobby_stays_out_though_the_match_never_played() {
+    let lab = Lab::new(false).with_cell("");
+    let api = lab.api(1);
+    let body = json!({ "spec": { "start_timeout_s": 600 }, "players": ["ann", "bob"] });
+    let id = api.create("lobby", body).status.id;
+    for verb in ["seats/1/remove", "end"] {
+        post(&api, id, verb, None, json!({})).bytes();
+    }
+    let file = api.call(&format!("GET /v1/matches/{id}/replay?version=2")).bytes();
+    for answer in [
+        post(&api, id, "fork", Some("again"), json!({})),
+        api.send("POST /v1/matches/from-replay", Some("upload"), file),
+    ] {
+        let status = answer.json::<Created>().status;
+        assert!(status.room.phase == Phase::Waiting && status.result.unwrap().seats[1].removed);
+    }
+}
+
+#[test]
+fn a_forks_retry_needs_nothing_of_its_parent() {
+    let (mut lab, _etcd) = two_cells();
+    let api = lab.api(21);
+    let id = api.create("old", json!({ "spec": { "start_timeout_s": 0 }, "cell": 1 })).status.id;
+    api.status_once(id, |it| it.room.turns > 0);
+    let body = json!({ "spec": { "start_timeout_s": 600 }, "cell": 2 });
+    let fork = || post(&api, id, "fork", Some("away"), body.clone()).json::<Created>().status.id;
+    let first = fork();
+    [11, 12, 13].into_iter().for_each(|id| lab.kill(id));
+    assert_eq!(fork(), first);
+}
+
+#[test]
+fn a_save_whose_snapshot_is_replaced_while_the_archive_is_down_does_not_succeed() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let s3 = start_s3(&lab, address);
+    let lab = lab.with_cell("--archive s3://bucket/saves");
+    let (api, spec) = (lab.api(1), json!({ "turn_hz": 50, "snapshot_every_turns": 10 }));
+    let id = Game::join(&api.create("hasty", json!({ "spec": spec }))).id;
+    api.status_once(id, |it| !it.room.snapshots.is_empty());
+    drop(s3);
+    assert_refused(api.call(&format!("POST /v1/matches/{id}/save")), 503, "ask again");
+}
+
+#[test]
+fn a_fork_that_has_a_note_from_an_earlier_try_is_listed_once_with_its_own_turns() {
+    let lab = Lab::new(false).with_cell("");
+    let api = lab.api(1);
+    let id = api.create_running("live");
+    api.status_once(id, |it| it.room.turns > 7);
+    let fork: Created = post(&api, id, "fork", Some("slow"), json!({ "turns": 7 })).json();
+    let files =
+        (1..=3).flat_map(|host| disk::files(&lab.path(&format!("data-{host}.archive/replays"))));
+    let notes = files.filter(|it| it.parent().unwrap().ends_with("forks"));
+    let copies = notes.inspect(|note| {
+        let earlier = note
+            .to_str()
+            .unwrap()
+            .replace(&format!("7.{}", fork.status.id), &format!("3.{}", fork.status.id));
+        std::fs::hard_link(note, earlier).unwrap();
+    });
+    assert!(copies.count() > 0);
+    assert_eq!(forks(&api, id), [Relative { id: fork.status.id, turns: 7 }]);
+}
