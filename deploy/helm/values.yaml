@@ -14,11 +14,9 @@ serviceAccountAnnotations: {}
 clientAddress: ""
 
 # Each cell, under its number. With `gatewaysMax`, the gateways scale by their processor time, from `gateways` up.
-# A cell may have `settings` and a `nodeSelector` of its own.
-cells:
-  "0":
-    hosts: 3
-    gateways: 0
+# A cell may have `settings` and a `nodeSelector` of its own. With no cell listed there is cell 0, with these defaults:
+#   "0": {hosts: 3, gateways: 0}
+cells: {}
 
 # Any settings that `ironfield gateway --help` lists, for every node. Several cells need `etcd: ["https://…"]`.
 settings: {}

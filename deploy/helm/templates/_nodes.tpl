@@ -13,6 +13,7 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{- $release := .root.Release }}
 {{- $own := get $values .role }}
 {{- $isHost := eq .role "host" }}
+{{- $forHosts := list "--archive" "--avoid-leading" "--cohort-seats" "--compact-every-s" "--disband-after-s" "--disk-reserve-mib" "--failure-timeout-ms" "--linger-s" "--peer-address" "--periodic-uploads" "--replace-after-s" "--retention-days" "--rooms-max" "--rooms-per-group" "--sync-batch-us" }}
 {{- $name := printf "%s-%s-%s" $release.Name .number .role }}
 {{- $labels := include "ironfield.labels" .root | fromYaml | merge (dict "app.kubernetes.io/component" .role "ironfield/cell" .number) | toJson }}
 {{- $confined := dict "allowPrivilegeEscalation" false "readOnlyRootFilesystem" true "capabilities" (dict "drop" (list "ALL")) | toJson }}
@@ -25,7 +26,7 @@ metadata:
 spec:
   serviceName: {{ $release.Name }}-nodes
   {{- if $isHost }}
-  replicas: {{ .cell.hosts }}
+  replicas: {{ .cell.hosts | default 3 }}
   {{- else if not .cell.gatewaysMax }}
   replicas: {{ .cell.gateways | default 0 }}
   {{- end }}
@@ -84,7 +85,8 @@ spec:
             {{- end }}
             {{- range $key, $value := mergeOverwrite (dict) $values.settings $own.settings (.cell.settings | default dict) }}
             {{- $flag := print "--" (replace "_" "-" $key) }}
-            {{- if kindIs "bool" $value }}
+            {{- if and (not $isHost) (has $flag $forHosts) }}
+            {{- else if kindIs "bool" $value }}
             {{- if $value }}
             - {{ quote $flag }}
             {{- end }}
