@@ -24,6 +24,26 @@ pub enum StreamError {
     Io(#[from] io::Error),
 }
 
+impl From<Malformed> for StreamError {
+    fn from(error: Malformed) -> StreamError {
+        ReplayError::from(error).into()
+    }
+}
+
+impl StreamError {
+    /// Tells bytes that do not unpack from a failure to read them, or to find the memory.
+    pub fn of_unpacking(error: io::Error) -> StreamError {
+        // The crate passes on only the text of Zstandard's errors.
+        if error.to_string().starts_with("Allocation error") {
+            return io::Error::from(io::ErrorKind::OutOfMemory).into();
+        }
+        match error.kind() {
+            io::ErrorKind::Other | io::ErrorKind::UnexpectedEof => ReplayError::Packing.into(),
+            _ => error.into(),
+        }
+    }
+}
+
 /// Checks that a file of `len` bytes is a replay, and is whole.
 pub fn check_sum(mut file: impl Read, len: u64) -> Result<(), StreamError> {
     let (preamble, packed) = split(&mut file, len)?;
@@ -120,10 +140,10 @@ pub struct Turns {
 
 impl Turns {
     /// Reads the header. No more than `body_bytes_max` is ever unpacked.
-    pub fn new(body: Body, body_bytes_max: usize) -> Result<Turns, ReplayError> {
+    pub fn new(body: Body, body_bytes_max: usize) -> Result<Turns, StreamError> {
         let mut frames = Frames { body, body_bytes_max, read: 0, buffer: Vec::new(), start: 0 };
         let header: Header = frame::decode(frames.next()?.ok_or(Malformed::BadLength)?)?;
-        header.spec.check()?;
+        header.spec.check().map_err(ReplayError::from)?;
         Ok(Turns { frames, chain: Chain::new(&header.spec), header })
     }
 
@@ -133,8 +153,8 @@ impl Turns {
     }
 
     /// The next turn, or `None` at the end of the body.
-    pub fn next_turn(&mut self) -> Result<Option<Turn<'_>>, ReplayError> {
-        self.frames.next()?.map(|bytes| self.chain.push(bytes)).transpose()
+    pub fn next_turn(&mut self) -> Result<Option<Turn<'_>>, StreamError> {
+        Ok(self.frames.next()?.map(|bytes| self.chain.push(bytes)).transpose()?)
     }
 }
 
@@ -148,7 +168,7 @@ struct Frames {
 }
 
 impl Frames {
-    fn next(&mut self) -> Result<Option<&[u8]>, ReplayError> {
+    fn next(&mut self) -> Result<Option<&[u8]>, StreamError> {
         loop {
             let mut rest = &self.buffer[self.start..];
             if let Some(len) = frame::take(&mut rest, TURN_BYTES_MAX)?.map(<[u8]>::len) {
@@ -157,13 +177,13 @@ impl Frames {
             }
             self.buffer.drain(..std::mem::take(&mut self.start));
             let more = (&mut self.body).take(READ_BYTES).read_to_end(&mut self.buffer);
-            match more.map_err(|_| ReplayError::Packing)? {
+            match more.map_err(StreamError::of_unpacking)? {
                 0 if self.buffer.is_empty() => return Ok(None),
                 0 => return Err(Malformed::BadLength.into()),
                 count => self.read += count,
             }
             if self.read > self.body_bytes_max {
-                return Err(ReplayError::TooLong(self.body_bytes_max));
+                return Err(ReplayError::TooLong(self.body_bytes_max).into());
             }
         }
     }
@@ -186,8 +206,12 @@ mod tests {
     }
 
     fn count_turns(body: Body, body_bytes_max: usize) -> Result<usize, ReplayError> {
-        let (mut turns, mut count) = (Turns::new(body, body_bytes_max)?, 0);
-        while turns.next_turn()?.is_some() {
+        let invalid = |error| match error {
+            StreamError::Replay(error) => error,
+            StreamError::Io(error) => panic!("{error}"),
+        };
+        let (mut turns, mut count) = (Turns::new(body, body_bytes_max).map_err(invalid)?, 0);
+        while turns.next_turn().map_err(invalid)?.is_some() {
             count += 1;
         }
         Ok(count)

@@ -15,6 +15,7 @@ use anyhow::Context;
 use ironfield_protocol::replay::stream::{self, StreamError, Turns};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, ReplayError};
 use ironfield_protocol::{CutOff, MatchId, TurnNumber};
+use ironfield_server_storage::is_shortage;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read};
@@ -108,7 +109,8 @@ fn verify_trailer(mut reader: impl Read, len: u64) -> io::Result<Option<blake3::
     Ok((hash == written).then_some(hash))
 }
 
-/// A replay that this version cannot parse may be a newer one's, and so is given the benefit.
+/// A replay that this version cannot parse may be a newer one's, and so is given the benefit. So is one whose
+/// checksum is right, if there is no memory to unpack it.
 fn may_be_replay_of(id: MatchId, turns_kept: Option<TurnNumber>, blob: &Blob) -> bool {
     let read = || {
         let mut turns = Turns::new(stream::unpack(blob.reader(), blob.size())?, BODY_BYTES_MAX)?;
@@ -120,6 +122,7 @@ fn may_be_replay_of(id: MatchId, turns_kept: Option<TurnNumber>, blob: &Blob) ->
     };
     match read() {
         Ok(is_right) => is_right,
+        Err(StreamError::Io(error)) if is_shortage(&error) => true,
         Err(StreamError::Io(_) | StreamError::Replay(ReplayError::Packing)) => false,
         Err(StreamError::Replay(_)) => true,
     }

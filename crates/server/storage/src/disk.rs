@@ -271,7 +271,8 @@ pub(crate) fn random() -> io::Result<u64> {
 
 /// Whether the process is out of memory or descriptors, which says nothing about any file.
 pub fn is_shortage(error: &io::Error) -> bool {
-    matches!(error.raw_os_error(), Some(libc::ENOMEM | libc::ENFILE | libc::EMFILE))
+    matches!(error.raw_os_error(), Some(libc::ENFILE | libc::EMFILE))
+        || error.kind() == io::ErrorKind::OutOfMemory
 }
 
 #[cfg(test)]

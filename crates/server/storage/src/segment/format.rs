@@ -9,6 +9,7 @@
 
 use super::{Block, SegmentError, SegmentId};
 use ironfield_protocol::format::Format;
+use ironfield_protocol::replay::stream::StreamError;
 use ironfield_protocol::{MatchId, TurnNumber, frame};
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read};
@@ -177,8 +178,10 @@ impl Part {
         self.check(packed)?;
         let mut bytes = Vec::new();
         let decoder = zstd::Decoder::with_buffer(packed)?;
-        match decoder.take(u64::from(self.len) + 1).read_to_end(&mut bytes) {
+        let len = decoder.take(u64::from(self.len) + 1).read_to_end(&mut bytes);
+        match len.map_err(StreamError::of_unpacking) {
             Ok(len) if len == self.len as usize => Ok(bytes),
+            Err(StreamError::Io(error)) => Err(SegmentError::Io(error)),
             _ => Err(SegmentError::Damaged),
         }
     }
