@@ -14,6 +14,7 @@ The room forgot its oldest win, whatever that was.
 
 A win that some seat has not vouched for moves to a second list, of 256. When that is full, the win goes whose absent seats each have most others listed. So forgers cannot push theirs out by missing votes.
 To rule nothing about the turns after a forgotten win would let a lone cheat go free in a long match.
+A fork is told which backers of its snapshot may have loaded an earlier one, and does not list those as having vouched.
 
 ## Test
 

@@ -46,18 +46,28 @@ pub enum EndWait {
     FinishTimeout,
     /// The same, but three times as long, since nobody backs the word of the seat that ends it.
     LongFinishTimeout,
+    /// The same, but as many times as long as the seats in play with no outcome outnumber those with one.
+    ScaledFinishTimeout,
 }
 
 impl EndWait {
-    pub(crate) const ALL: [EndWait; 3] =
-        [EndWait::None, EndWait::FinishTimeout, EndWait::LongFinishTimeout];
+    pub(crate) const ALL: [EndWait; 4] = [
+        EndWait::None,
+        EndWait::FinishTimeout,
+        EndWait::LongFinishTimeout,
+        EndWait::ScaledFinishTimeout,
+    ];
 
     /// How many times `finish_timeout_s` the wait is.
-    pub(crate) fn timeouts(self) -> u32 {
+    pub(crate) fn timeouts(self, standing: &Standing) -> u32 {
         match self {
             EndWait::None => 0,
             EndWait::FinishTimeout => 1,
             EndWait::LongFinishTimeout => 3,
+            EndWait::ScaledFinishTimeout => {
+                let without = (standing.playing - standing.with_outcomes).len();
+                without.div_ceil(standing.with_outcomes.len().max(1)).max(1) as u32
+            }
         }
     }
 }
@@ -75,7 +85,7 @@ pub struct EndRule {
 }
 
 /// Every way in which a match ends. If several are due, the first gives the reason.
-pub const END_RULES: [EndRule; 12] = [
+pub const END_RULES: [EndRule; 13] = [
     EndRule {
         when: "Your backend ends it",
         wait: EndWait::None,
@@ -155,6 +165,15 @@ pub const END_RULES: [EndRule; 12] = [
                 && !it.with_outcomes.is_empty()
                 && over.len() >= 2
                 && (it.playing - over).len() <= 1
+        },
+    },
+    EndRule {
+        when: "It has more than eight seats, and at least two outcomes, and one for each seat that plays on",
+        wait: EndWait::ScaledFinishTimeout,
+        reason: EndReason::Finished,
+        applies: |it| {
+            let playing_on = (it.playing - it.done - it.with_outcomes).len();
+            it.seats > SMALL_MATCH_SEATS && it.with_outcomes.len() >= playing_on.max(2)
         },
     },
     EndRule {

@@ -101,8 +101,15 @@ impl MatchState {
             // A seat that has reloaded vouches for the majority's world, whether or not that is true.
             let dissenters = self.snapshot_votes.dissenters(claim)
                 | self.saves.inherited_dissenters(claim)
-                | self.outvoted();
-            Some(ArchivedSnapshot { claim, link, backers, against, dissenters })
+                | (self.outvoted() - self.seating.unflagged_newcomers(claim.turn));
+            Some(ArchivedSnapshot {
+                claim,
+                link,
+                backers,
+                against,
+                dissenters,
+                second_hand: SeatSet::EMPTY,
+            })
         })
     }
 }
@@ -120,7 +127,13 @@ impl Room {
 
     /// The snapshots that a fork can start from, oldest first.
     pub fn archived_snapshots(&self) -> Vec<ArchivedSnapshot> {
-        self.state.archived_snapshots().collect()
+        let restarted: SeatSet = self.state.new_games().into_keys().collect();
+        let with_second_hand = |it: ArchivedSnapshot| {
+            let earlier = self.state.snapshot_votes.wins().filter(|won| won.turn < it.claim.turn);
+            let first_hand = earlier.fold(it.backers, |seats, won| seats & (won.seats - restarted));
+            ArchivedSnapshot { second_hand: it.backers - first_hand, ..it }
+        };
+        self.state.archived_snapshots().map(with_second_hand).collect()
     }
 
     /// Takes over a snapshot of the match's parent, once the turns that they share are loaded. Its bytes must
@@ -128,7 +141,7 @@ impl Room {
     pub fn inherit(&mut self, snapshot: ArchivedSnapshot) {
         let (state, backing) = (&self.state, backing(&snapshot, self.spec()));
         if backing.wins() && snapshot.claim.turn < state.turns {
-            self.state.snapshot_votes.inherit(snapshot.claim, backing);
+            self.state.snapshot_votes.inherit(snapshot.claim, backing, snapshot.second_hand);
             self.state.saves.note_archived(snapshot.claim, snapshot.link);
             let dissenters = Some(snapshot.dissenters).filter(|it| !it.is_empty());
             self.state.saves.dissent = dissenters.map(|it| Box::new((snapshot.claim.turn, it)));

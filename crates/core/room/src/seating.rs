@@ -91,6 +91,12 @@ impl Seating {
         }
     }
 
+    /// The seats that were assigned by `turn`, and whose new occupant has never been outvoted.
+    pub fn unflagged_newcomers(&self, turn: TurnNumber) -> SeatSet {
+        let unflagged = self.tenures.iter().filter(|(_, it)| it.is_unflagged && it.from <= turn);
+        unflagged.map(|(&seat, _)| seat).collect()
+    }
+
     pub fn set_due(&mut self, seat: Seat, turn: TurnNumber) {
         self.tenures.entry(seat).or_default().due = Some(turn);
     }

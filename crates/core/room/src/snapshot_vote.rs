@@ -229,13 +229,15 @@ impl SnapshotVotes {
         &mut self,
         SnapshotClaim { turn, hash, digest, .. }: SnapshotClaim,
         backing: Backing,
+        second_hand: SeatSet,
     ) {
         self.all.retain(|vote| vote.turn > turn);
         self.newest = self.newest.max(turn);
         let mut hashes = VoteHashes::default();
         backing.backers.iter().for_each(|seat| _ = hashes.count(seat, hash));
         let (standing, barred) = (Standing::Backed(backing), SeatSet::EMPTY);
-        let bytes = WonBytes { digest, vouchers: backing.backers, disputers: SeatSet::EMPTY };
+        let bytes =
+            WonBytes { digest, vouchers: backing.backers - second_hand, disputers: SeatSet::EMPTY };
         let bytes = bytes.if_format_allows();
         self.withdrawals.watch(Win { turn, hash, standing, hashes, barred, bytes });
     }

@@ -31,7 +31,10 @@ pub struct ArchivedSnapshot {
     pub backers: SeatSet,
     /// The seats that count against it.
     pub against: SeatSet,
-    /// Those of them that have given another hash. A fork does not send them the snapshot.
+    /// Those that have vouched for another state, or been outvoted. A fork does not send them the snapshot.
     #[serde(default)]
     pub dissenters: SeatSet,
+    /// The backers whose world may have come from an earlier snapshot, on others' word. A fork's referee does not blame them.
+    #[serde(skip)]
+    pub second_hand: SeatSet,
 }

@@ -186,11 +186,13 @@ impl Lifecycle {
     }
 
     /// Whether a `Leave` that was decided on after `played` turns would have ended the match then, and
-    /// would now make its seat the quitter, because its only rivals have joined since.
+    /// would now make its seat the quitter, because its only rivals have joined since. Their own `Leave` changes
+    /// nothing: they can hold it back behind inputs, or take it back.
     pub fn is_leave_overtaken(&self, seat: Seat, played: TurnNumber, state: &MatchState) -> bool {
         let staying = state.playing & self.staying(state);
         let is_back = |&it: &Seat| it != seat && state.joined_at.get(&it) >= Some(&played);
-        let back: SeatSet = staying.iter().filter(is_back).collect();
+        let back: SeatSet =
+            (state.playing - state.officials.removed).iter().filter(is_back).collect();
         let mut others = staying - back - self.out(state);
         others.remove(seat);
         matches!(state.phase, Phase::Playing | Phase::Paused)
@@ -247,6 +249,11 @@ impl Lifecycle {
         if state.phase == Phase::Waiting || !state.playing.contains(seat) {
             self.attendance.ready.remove(seat);
         }
+    }
+
+    /// Counts a seat's absence from now, because the time so far was its former player's.
+    pub fn restart_absence(&mut self, now: Time, seat: Seat) {
+        self.away_since[seat] = now;
     }
 
     /// Begins to wait for the player to whom a seat has just been assigned.
@@ -346,8 +353,9 @@ impl Lifecycle {
         for wait in EndWait::ALL {
             let is_counting = standing.rules().any(|rule| rule.wait == wait);
             let finish_turn = &mut self.finish_turns[wait as usize];
-            let from_now = state.turns.saturating_add(wait.timeouts() * timeout);
-            *finish_turn = is_counting.then_some(finish_turn.unwrap_or(from_now));
+            let from_now =
+                state.turns.saturating_add(wait.timeouts(&standing).saturating_mul(timeout));
+            *finish_turn = is_counting.then_some(finish_turn.unwrap_or(from_now).min(from_now));
         }
     }
 
@@ -428,18 +436,23 @@ impl Lifecycle {
         }
     }
 
+    /// How much longer a match that has not started will wait for its players.
+    pub fn time_to_start(&self, now: Time, spec: &MatchSpec, state: &MatchState) -> Duration {
+        let loading = (self.staying(state) & self.attendance.seen) - self.attendance.ready;
+        let to_load =
+            if loading.is_empty() { Duration::ZERO } else { loading_time(spec, state.turns) };
+        let waited = Duration::from_millis(state.waited_ms.into()) + (now - self.since);
+        (seconds(spec.start_timeout_s) + to_load).saturating_sub(waited)
+    }
+
     /// Starts the match if it is time to, and returns whether it did.
     fn start(&mut self, now: Time, spec: &MatchSpec, record: &mut RecordBuilder) -> bool {
         self.save_idle_time(now, IDLE_STEP, record);
         let expected = SeatSet::all(spec.seats) & self.staying(&record.state);
         let mut present = expected & self.attached & self.attendance.ready;
-        let waited = Duration::from_millis(record.state.waited_ms.into()) + (now - self.since);
         let seating = &record.state.seating;
-        let is_anyone_loading =
-            !((expected & self.attendance.seen) - self.attendance.ready).is_empty();
-        let to_load =
-            if is_anyone_loading { loading_time(spec, record.state.turns) } else { Duration::ZERO };
-        let is_time = waited >= seconds(spec.start_timeout_s) + to_load || seating.is_start_ordered;
+        let is_time =
+            self.time_to_start(now, spec, &record.state).is_zero() || seating.is_start_ordered;
         let awaits_a_first = expected.is_empty() && !self.attendance.leaving.covers(seating.open);
         let starts = (present == expected && !awaits_a_first)
             || (is_time && now >= self.settled_at)
@@ -449,6 +462,7 @@ impl Lifecycle {
                 // A seat that is reconnecting at this very moment must not forfeit the match.
                 present = expected & self.attendance.ready;
             }
+            note_recorded_newcomers(expected - present, record);
             record.add_announcements();
             record.event(Event::Started { present });
             self.abandoned_from = self.abandoned_from.max(now);
@@ -540,6 +554,9 @@ impl Lifecycle {
         let gone = self.away_for(now, seconds(spec.drop_after_s)) - sending - leaving;
         let joining = coming - playing - left;
         self.is_anyone_shut_out = !may_join && !joining.is_empty();
+        if self.is_anyone_shut_out {
+            excuse_the_punctual(joining, spec, record);
+        }
         for seat in joining.iter() {
             // A failover, a stall or a failed edge holds up the others' answer too.
             let delay = match now < self.settled_at {
@@ -579,12 +596,13 @@ impl Lifecycle {
 
     fn standing(&self, now: Time, spec: &MatchSpec, state: &MatchState) -> Standing {
         let limit = seconds(spec.abandon_after_s);
+        let left_the_parent = (state.left - self.attendance.leaving) | state.saves.departed;
         Standing {
             seats: spec.seats,
             is_end_requested: self.end_requested,
             is_forfeited: state.policy.end_on_no_show
                 && !state.seating.is_start_ordered
-                && !(state.officials.removed | state.seating.due_after(0))
+                && !(state.officials.removed | state.seating.due_after(0) | left_the_parent)
                     .covers(state.no_shows(spec.seats)),
             is_deserted: state.officials.pause.is_none()
                 && now >= self.abandoned_from + limit
@@ -623,6 +641,26 @@ impl Lifecycle {
         let is_overdue = now - self.since >= FINAL_HASH_WAIT || spec.period() * turns >= ENDING_MAX;
         if (is_compared && heard.covers(self.active(&record.state))) || is_overdue {
             record.event(Event::Ended { hashes: hashes.clone() });
+        }
+    }
+}
+
+/// Keeps the seats that are ready in time, and are `shut_out`, from ever being no-shows. A rival can hold its goodbye
+/// back for longer than they have to come.
+fn excuse_the_punctual(shut_out: SeatSet, spec: &MatchSpec, record: &mut RecordBuilder) {
+    let state = &record.state;
+    let excused = state.seating.due_after(TurnNumber::MAX - 1);
+    for seat in (shut_out - state.played - state.no_shows(spec.seats) - excused).iter() {
+        record.note_since_3(|needs| Note::Due(needs, seat, TurnNumber::MAX));
+    }
+}
+
+/// Keeps the players whom a recorded log assigned in mid-match, and who have yet to play, for newcomers.
+fn note_recorded_newcomers(absent: SeatSet, record: &mut RecordBuilder) {
+    let turns = record.state.turns;
+    for seat in (absent - record.state.played).iter() {
+        if (1..turns).contains(&record.state.seating.held_from(seat)) {
+            record.note_since_3(|needs| Note::Due(needs, seat, turns));
         }
     }
 }

@@ -52,13 +52,14 @@ impl Sequencer {
                     && player.as_ref() != self.record.state.results.players.get(&seat)
                 {
                     self.record.note_since_2(|needs| Note::Substituted(needs, seat));
-                    self.expect_substitute(seat);
+                    self.expect_substitute(now, seat);
                 }
                 self.record.league_note(LeagueNote::Reissued { seat, generation, player, token });
             }
             Order::Start(needs) => {
-                let left_s =
-                    self.spec.start_timeout_s.saturating_sub(self.record.state.waited_ms / 1000);
+                self.lifecycle.discount_stall(now, &self.spec);
+                let left = self.lifecycle.time_to_start(now, &self.spec, &self.record.state);
+                let left_s = left.as_millis().div_ceil(1000) as u32;
                 self.record.note(Note::StartOrdered(needs, left_s * u32::from(self.spec.turn_hz)));
             }
             Order::Announce { needs, key, ref announcement, .. } => {
@@ -155,8 +156,9 @@ impl Sequencer {
         }
     }
 
-    /// Gives the substitute of a player who has never come its own time to do so.
-    fn expect_substitute(&mut self, seat: Seat) {
+    /// Gives a substitute its own time to come, before it is dropped or is a no-show.
+    fn expect_substitute(&mut self, now: Time, seat: Seat) {
+        self.lifecycle.restart_absence(now, seat);
         let state = &self.record.state;
         if state.phase != Phase::Waiting && !state.played.contains(seat) {
             let grace = self.spec.start_timeout_s * u32::from(self.spec.turn_hz);

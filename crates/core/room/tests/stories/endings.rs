@@ -18,6 +18,7 @@ fn the_documents_print_the_table() {
             EndWait::None => "At once",
             EndWait::FinishTimeout => "After `finish_timeout_s` of turns",
             EndWait::LongFinishTimeout => "After three times as many",
+            EndWait::ScaledFinishTimeout => "After `finish_timeout_s` of turns, times the seats in play with no outcome for each outcome, rounded up",
         };
         let reason = format!("{:?}", rule.reason).to_lowercase();
         format!("| {} | {wait} | `{reason}` |\n", rule.when)
@@ -56,6 +57,10 @@ fn each_rule_ends_a_match_when_and_why_the_table_says() {
             (2..9).for_each(|seat| table.act(seat, Action::Finish));
             table.say_outcome(0, b"0 won");
         }),
+        (9, 9, |table| {
+            (4..9).for_each(|seat| table.act(seat, Action::Finish));
+            (0..2).for_each(|seat| table.say_outcome(seat, b"0 won"));
+        }),
         (2, 2, |table| {
             (0..2).for_each(|seat| table.vanish(seat));
             table.run(table.room.spec().abandon_after_s * 10 - 1);
@@ -71,6 +76,7 @@ fn each_rule_ends_a_match_when_and_why_the_table_says() {
             EndWait::None => {}
             EndWait::FinishTimeout => table.run(policy.finish_timeout_s * 10 - 1),
             EndWait::LongFinishTimeout => table.run(policy.finish_timeout_s * 30 - 1),
+            EndWait::ScaledFinishTimeout => table.run(policy.finish_timeout_s * 40 - 1),
         }
         assert_eq!(table.room.status().end_reason, None, "{}", rule.when);
         table.run(12);

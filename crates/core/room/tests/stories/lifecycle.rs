@@ -631,3 +631,15 @@ fn an_early_outcome_is_saved_at_once_but_its_seat_is_done_only_when_it_says_so_a
         assert_eq!(table.inputs().len(), 1);
     }
 }
+
+#[test]
+fn a_rival_that_is_back_overtakes_a_leave_even_with_a_leave_of_its_own() {
+    for padding in [0, 30] {
+        let mut table = back_after_a_drop();
+        let played = table.room.turns();
+        table.run(15);
+        (1..=padding).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
+        table.act(1, Action::Leave);
+        assert!(!table.leave_after(0, played), "she is the quitter, or he is none");
+    }
+}

@@ -506,6 +506,7 @@ fn a_fork_does_not_take_a_newcomer_for_the_backer_whose_seat_it_has() {
         backers: seats(&[0, 1]),
         against: seats(&[]),
         dissenters: seats(&[]),
+        second_hand: seats(&[]),
     });
     room.finish_loading();
     let mut table = Table::around(room, UploadPolicy::OnDemand);
@@ -716,4 +717,140 @@ fn a_newcomers_desync_gets_a_postmortem_though_its_forerunners_had_one() {
         table.join(2);
     }
     assert_eq!(table.room.status().postmortems.len(), 2);
+}
+
+#[test]
+fn a_seat_that_a_held_goodbye_keeps_out_is_no_no_show() {
+    for (goodbye, gives_up) in
+        [(Action::Leave, false), (Action::Finish, false), (Action::Leave, true)]
+    {
+        let spec = MatchSpec { start_timeout_s: 10, seat_bytes_per_s: 2048, ..spec(2) };
+        let mut table = Table::waiting(spec);
+        come(&mut table, 1);
+        table.order(Order::Start(needs())).unwrap();
+        table.run(1);
+        (1..=32).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
+        table.act(1, goodbye);
+        table.run(7);
+        come(&mut table, 0);
+        table.run(50);
+        gives_up.then(|| leave(&mut table, 0));
+        table.run(200);
+        assert!(table.when(|it| matches!(it, Event::Ending { .. }))[0] > 100);
+        assert!(!table.room.result().seats[0].no_show);
+    }
+}
+
+/// The lobby of a fork, which starts from its parent's newest archived snapshot if there is one.
+fn fork_of(parent: &Table) -> Table {
+    let mut room = Room::new(parent.room.spec().clone(), true);
+    room.register(Registration { policy: STRICT, ..Registration::default() }, None);
+    parent.turns.iter().for_each(|turn| room.preload(turn).unwrap());
+    parent
+        .room
+        .archived_snapshots()
+        .pop()
+        .into_iter()
+        .for_each(|it| parent.format.scope(|| room.inherit(it)));
+    room.finish_loading();
+    Table::around(room, UploadPolicy::OnDemand)
+}
+
+#[test]
+fn a_newcomer_who_never_played_in_the_parent_does_not_end_its_fork() {
+    for has_left in [true, false] {
+        let mut parent = playing(&["ann", "bob", ""]);
+        assign(&mut parent, 2, "cat").unwrap();
+        parent.sequencer.attach(parent.now, Seat(2));
+        has_left.then(|| leave(&mut parent, 2));
+        parent.run(5);
+        let mut fork = fork_of(&parent);
+        (0..2).for_each(|seat| come(&mut fork, seat));
+        fork.run(700);
+        assert_eq!(fork.room.phase(), Phase::Playing);
+    }
+}
+
+#[test]
+fn a_fork_that_is_started_now_leaves_a_loading_player_its_time() {
+    let mut fork = fork_of(&playing(&["ann", "bob"]));
+    come(&mut fork, 0);
+    fork.sequencer.attach(fork.now, Seat(1));
+    fork.run(700);
+    fork.order(Order::Start(needs())).unwrap();
+    fork.run(1);
+    leave(&mut fork, 0);
+    assert!(!fork.room.result().seats[1].no_show);
+}
+
+/// Has the seats vouch for these states after `turn`, all with the true hash, and archives seat 0's.
+fn vote_and_archive(table: &mut Table, turn: TurnNumber, states: &[&[u8]]) {
+    table.run_through(turn);
+    (0..).zip(states).for_each(|(seat, it)| table.act(seat, Action::Vouch(claim(turn, TRUE, it))));
+    table.run(40);
+    table.asked.clear();
+    _ = table.sequencer.archive_snapshot(table.now, &table.room, turn + 1);
+    table.run(1);
+    let bytes = &lz4_flex::block::compress(states[0]);
+    let upload = Action::Upload { turn, packed_len: bytes.len() as u32, offset: 0, bytes };
+    table.act(table.asked[0].0, upload);
+    table.run(2);
+}
+
+fn dissenters(table: &Table) -> Vec<ironfield_protocol::SeatSet> {
+    table.room.archived_snapshots().iter().map(|it| it.dissenters).collect()
+}
+
+#[test]
+fn a_fork_sends_no_bytes_to_the_seat_that_vouched_for_others_with_the_same_hash() {
+    let mut table = playing(&["ann", "bob", "cat"]);
+    vote_and_archive(&mut table, 600, &[b"forged", b"forged", b"state"]);
+    for _ in 0..2 {
+        assert_eq!(dissenters(&fork_of(&table)), [seats(&[2])]);
+        for turn in (1..8)
+            .map(|count| table.room.turns().next_multiple_of(600) + 600 * count)
+            .collect::<Vec<_>>()
+        {
+            table.run_through(turn);
+            (0..3).for_each(|seat| table.act(seat, Action::Vouch(claim(turn, TRUE, b"state"))));
+        }
+    }
+}
+
+#[test]
+fn a_fork_sends_a_newcomer_its_snapshot_though_its_forerunner_was_outvoted() {
+    let mut table = playing(&["ann", "bob", "cat"]);
+    table.report(2, 90, 666);
+    vote_and_archive(&mut table, 600, &[&b"state"[..]; 3]);
+    leave(&mut table, 2);
+    assign(&mut table, 2, "dan").unwrap();
+    come(&mut table, 2);
+    vote_and_archive(&mut table, 1200, &[&b"state"[..]; 3]);
+    assert_eq!(dissenters(&table), [seats(&[2]), seats(&[])]);
+    table.report(2, 1240, 666);
+    table.run(2);
+    assert_eq!(dissenters(&table), [seats(&[2]); 2]);
+}
+
+#[test]
+fn a_forks_referee_is_not_told_that_a_seat_which_may_have_been_misled_vouched_for_its_snapshot() {
+    let mut parent = playing(&["ann", "bob", "cat"]);
+    vote_and_archive(&mut parent, 600, &[&b"forged"[..]; 2]);
+    vote_and_archive(&mut parent, 1200, &[&b"forged"[..]; 3]);
+    let mut fork = fork_of(&parent);
+    fork.seat_everyone();
+    fork.run(1);
+    end(&mut fork, &[0, 1, 2]);
+    let listed = fork.room.status().remarks.snapshots.into_iter().map(|it| (it.turn, it.seats));
+    assert_eq!(Vec::from_iter(listed), [(1200, seats(&[0, 1]))]);
+}
+
+#[test]
+fn a_substitute_is_not_dropped_for_the_time_that_its_forerunner_was_away() {
+    let mut table = Table::playing(MatchSpec { drop_after_s: 10, ..spec(2) });
+    table.vanish(1);
+    table.run(90);
+    reissue(&mut table, 1, Some("max"));
+    table.run(200);
+    assert!(table.when(|it| matches!(it, Event::Dropped { .. }))[0] >= 190);
 }

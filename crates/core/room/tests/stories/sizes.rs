@@ -260,3 +260,16 @@ fn a_liar_about_the_whole_past_does_not_keep_a_returning_seat_from_playing() {
         assert!(waited.is_some_and(|turns| turns <= 30), "of {size} seats, it waited {waited:?}");
     }
 }
+
+#[test]
+fn two_losers_do_not_hold_a_large_match_open_beside_seats_that_are_out() {
+    for (size, timeouts) in [(9, 4), (160, 79)] {
+        let mut table = Table::playing(spec(size));
+        (4..size).for_each(|seat| table.act(seat, Action::Finish));
+        (0..2).for_each(|seat| table.finish_with(seat, b"0 and 1 won"));
+        table.run(100 * timeouts);
+        assert_eq!(table.room.phase(), Phase::Playing);
+        table.run(50);
+        assert!(table.room.is_ended(), "two losers hold a match of {size} open");
+    }
+}
