@@ -51,6 +51,9 @@ pub struct MatchStatus {
     /// Where and why the match was cut off, if it was. Its phase is then [`Phase::CutOff`].
     #[serde(default, with = "Since::<2>")]
     pub cut_off: Option<CutOff>,
+    /// The seats that came back after a hold had ended, and claimed turns which the match does not have.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub other_history: Vec<Seat>,
     /// Whether the backend has suspended the match, so that its result decides nothing.
     #[serde(default, with = "OptionalSince::<2>")]
     pub suspended: bool,

@@ -229,6 +229,8 @@ pub enum ToHost<'a> {
     Sample { needs: Needs<2>, feed: FeedId, seat: Seat, sample: Sample, wants_pings: bool },
     /// A player has stalled, and the edge may have let that turn leave late. It is ignored unless this feed holds the seat.
     Stall { needs: Needs<2>, feed: FeedId, seat: Seat, stall: Stall, left_late: bool },
+    /// The first turn that the seat's player was sent does not follow from its link. It is ignored unless this feed holds the seat.
+    OtherHistory { needs: Needs<3>, feed: FeedId, seat: Seat },
 }
 
 /// A message from a host to an edge.
@@ -354,6 +356,8 @@ pub enum ToEdge<'a> {
         #[serde(with = "serde_bytes")]
         pings: &'a [u8],
     },
+    /// This connection's player has had turns that the match has lost, and must be sent away.
+    OtherHistory { needs: Needs<3>, feed: FeedId, seat: Seat, conn: u64 },
 }
 
 /// Why a host closed a feed.

@@ -44,6 +44,7 @@ fn status(id: u8) -> MatchStatus {
         turns_lost: false,
         held: false,
         cut_off: None,
+        other_history: Vec::new(),
         suspended: false,
         parent: None,
         archived_snapshots: Vec::new(),

@@ -242,7 +242,14 @@ impl Edge {
             if !self.routing.is_cell_reachable && feed.match_id.cell() == self.settings.cell {
                 return Err((CloseReason::Unreachable, "this edge is cut off from its cell"));
             }
-            let timeout = if feed.is_relayed(now) { RELAYED_FOR_MAX } else { LEADERLESS_FOR_MAX };
+            let timeout = if self.is_sealed(client.feed) {
+                // No turn can be late and no successor will come, so even a distant replica is worth the wait.
+                WAITING_FOR_MAX
+            } else if feed.is_relayed(now) {
+                RELAYED_FOR_MAX
+            } else {
+                LEADERLESS_FOR_MAX
+            };
             if now - since.max(client.since) >= timeout {
                 self.routing.cut_off.sent_away_at.insert((feed.match_id, client.role.grant()), now);
                 return Err(NO_LEADER);

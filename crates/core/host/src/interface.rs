@@ -283,6 +283,8 @@ pub enum InArchive {
     Yes,
     /// Every place that could have the match was read, and has none of it.
     No,
+    /// Every place that could be read has none of it, and the rest are too few to have all its copies.
+    Unlikely,
     Unknown,
 }
 

@@ -38,6 +38,7 @@ impl Outbox {
             | PeerMessage::DamagedSegment(..)
             | PeerMessage::Tombstones(_)
             | PeerMessage::Timelines(..)
+            | PeerMessage::SealedKeys(..)
             | PeerMessage::Group(_, GroupMessage::LogCopy { .. } | GroupMessage::Remains { .. }) => {
                 PeerChannel::Bulk
             }

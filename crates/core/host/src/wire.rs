@@ -7,6 +7,7 @@ use crate::cell::reach::Edges;
 use crate::cell::register::Register;
 use crate::cell::status::{Status, Support};
 use crate::cell::untraced::Untraced;
+use crate::group::idempotency::TiedKey;
 use crate::ids::SegmentId;
 use crate::raft::lineage::Lineage;
 use crate::raft::log::{Entry, Image};
@@ -89,6 +90,10 @@ pub enum PeerMessage<'a> {
     /// The sender's disk has forgotten something, and the receiver may have had the only other copy.
     Forgot(Loss),
     Timelines(Needs<2>, GroupId, TimelineMessage),
+    /// Some keys of a sealed key group, for the leader of the present one.
+    SealedKeys(Needs<3>, Vec<TiedKey>),
+    /// The key group has saved this many keys of a `SealedKeys`, of which this is the last.
+    KeysInherited(Needs<3>, usize, Digest),
 }
 
 /// A message about the timelines of one group's matches.

@@ -104,6 +104,12 @@ impl Archive {
         Ok(found.map_or(Lookup::Unreadable, Lookup::Found))
     }
 
+    /// Whether no host that answers has a result or a cut-off of the match, and some are silent, but too few to have all its copies.
+    pub async fn is_unlikely_to_have(&self, cell: &impl Cell, id: MatchId) -> bool {
+        let Listed { names, heard, silent } = self.list_cut_offs(cell, id).await;
+        names.is_empty() && (1..COPIES_NEEDED).contains(&silent.len()) && heard.contains(&cell.me())
+    }
+
     /// The objects of a match's cut-offs on any host, and the status of its result. It fails if one may be missing.
     pub(crate) async fn endings(
         &self,

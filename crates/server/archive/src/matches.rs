@@ -216,6 +216,7 @@ impl Outline {
             policy,
             result,
             held: false,
+            other_history: Vec::new(),
             suspended: false,
             parent: None,
             archived_snapshots: Vec::new(),

@@ -16,6 +16,7 @@ use ironfield_protocol::broadcast::EVERY_SNAPSHOT;
 use ironfield_protocol::client::{
     ANY_SNAPSHOT, CloseReason, ServerMessage, Start, Welcome, cut_off_detail,
 };
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::limits::{self, CHUNK_BYTES_MAX, spectator_packets_per_s};
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, StoredSnapshot, ToHost};
@@ -175,17 +176,31 @@ impl Edge {
             frame::put(out, &ServerMessage::Departure { turn });
         }
         let (pages, snapshots, upstreams) = (&self.pages, &mut self.snapshots, &mut self.upstreams);
-        let (is_bulk, before) = (class.is_bulk(), client.cursor(feed));
+        let (is_bulk, before, start) = (class.is_bulk(), client.cursor(feed), out.len());
         let stop =
             Writer { now, id, is_bulk, client, feed, pages, snapshots, upstreams, out }.run();
         let after = client.cursor(feed);
         if after != before {
             client.waiting_since = None;
         }
-        if let (Role::Player(_), Cursor::Turn(from), Cursor::Turn(until)) =
+        if let (Role::Player(player), Cursor::Turn(from), Cursor::Turn(until)) =
             (&client.role, before, after)
         {
             self.counts.player_turns += u64::from(until - from);
+            // The leader has only the links of its last turns.
+            if feed.hold != 0
+                && let Some((_, Some(link))) = player.came_with.filter(|it| it.0 == from)
+                && turns_in(&out[start..]).next().is_some_and(|turn| !turn.follows(link))
+                && let Some(route) = feed.route()
+                && let Some(upstream) = self.upstreams.get_mut(&route.host)
+                && let Some(needs) = Needs::met_by(upstream.format)
+            {
+                upstream.send_now(&ToHost::OtherHistory {
+                    needs,
+                    feed: route.id,
+                    seat: player.seat,
+                });
+            }
         }
         if out.is_empty() && now - conn.wrote_at >= alive_after(feed.period()) {
             frame::put(out, &ServerMessage::Alive);
@@ -214,6 +229,14 @@ impl Edge {
             Stop::Over(why, detail) => self.disconnect(now, id, why, detail),
         }
     }
+}
+
+/// The turns among these frames for a client.
+fn turns_in(frames: &[u8]) -> impl Iterator<Item = Turn<'_>> {
+    frame::each(frames).flatten().filter_map(|body| {
+        let Ok(ServerMessage::Turn(bytes)) = frame::decode(body) else { return None };
+        Turn::parse(bytes).ok()
+    })
 }
 
 /// One write to one client, and the parts of the edge that it draws on.
@@ -293,10 +316,7 @@ impl Writer<'_> {
     /// The player frees their space in its window when it gets those turns, so the edge must too.
     fn note_saved_inputs(&mut self, start: usize) {
         let Some(player) = self.client.role.player() else { return };
-        let turns = frame::each(&self.out[start..]).flatten().filter_map(|body| {
-            let Ok(ServerMessage::Turn(bytes)) = frame::decode(body) else { return None };
-            Turn::parse(bytes).ok()
-        });
+        let turns = turns_in(&self.out[start..]);
         let own = turns.flat_map(|turn| turn.inputs()).filter(|input| input.seat == player.seat);
         if let Some(newest) = own.last() {
             player.unsaved.saved(newest.seq);

@@ -86,6 +86,7 @@ impl Edge {
             | ToEdge::Attached { feed, .. }
             | ToEdge::Displaced { feed, .. }
             | ToEdge::Superseded { feed, .. }
+            | ToEdge::OtherHistory { feed, .. }
             | ToEdge::LeaveRefused { feed, .. }
             | ToEdge::Signal { feed, .. }
             | ToEdge::Pings { feed, .. }
@@ -155,6 +156,12 @@ impl Edge {
             ToEdge::Superseded { seat, conn, .. } => {
                 if let Some((id, _)) = self.seated(key, seat, conn) {
                     self.disconnect(now, id, CloseReason::Displaced, SUPERSEDED);
+                }
+            }
+            ToEdge::OtherHistory { seat, conn, .. } => {
+                if let Some((id, _)) = self.seated(key, seat, conn) {
+                    let detail = "the match has lost turns that this client has had, and has gone on without them";
+                    self.disconnect(now, id, CloseReason::Ended, detail);
                 }
             }
             ToEdge::LeaveRefused { seat, conn, .. } => {

@@ -146,12 +146,17 @@ impl Edge {
         }
     }
 
+    /// Whether the feed's match is served by a replica of a sealed group.
+    pub(crate) fn is_sealed(&self, key: FeedKey) -> bool {
+        self.routing.leader_of(self.feeds[key].match_id).is_some_and(|it| it.term >= SEALED_TERM)
+    }
+
     /// Forgets a sealed replica that has closed this feed. It has no successor with a higher term, so the
     /// others would go unheard.
     pub(crate) fn forget_sealed_replica(&mut self, key: FeedKey) {
         let match_id = self.feeds[key].match_id;
         let group = (match_id.cell(), match_id.group());
-        if self.routing.leaders.get(&group).is_some_and(|leader| leader.term >= SEALED_TERM) {
+        if self.is_sealed(key) {
             self.routing.leaders.remove(&group);
         }
     }

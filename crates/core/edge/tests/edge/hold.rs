@@ -8,7 +8,7 @@ use ironfield_protocol::client::{
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::turn::Turn;
-use ironfield_protocol::upstream::{ToEdge, ToHost};
+use ironfield_protocol::upstream::{SEALED_TERM, ToEdge, ToHost};
 use ironfield_protocol::{Link, Seat, TurnNumber, frame};
 
 fn claims(rig: &Rig, host: usize) -> Vec<Option<TurnNumber>> {
@@ -105,4 +105,60 @@ fn the_clients_of_a_match_that_the_hosts_have_lost_whole_are_told_of_a_cut_off()
     cut_off(&mut rig, 1, 0);
     rig.wait_ms(100);
     assert_eq!([early, late].map(|client| told(&rig, client)), [Some(0); 2]);
+}
+
+#[test]
+fn a_player_hears_of_its_cut_off_from_a_sealed_replica_that_is_far_away() {
+    for round_trip_ms in [100, 1200, 2000, 2800] {
+        let mut rig = Rig::new();
+        rig.save_empty(150);
+        rig.hosts[1].round_trip = std::time::Duration::from_millis(round_trip_ms);
+        rig.host_says(1, &ToEdge::Leads { group: match_id().group(), term: SEALED_TERM + 1 });
+        let mut player = rig.player(0, 10);
+        for _ in 0..1500 {
+            rig.wait_ms(20);
+            if rig.hosts[1].feed.is_some() {
+                cut_off(&mut rig, 1, 150);
+                rig.hosts[1].feed = None;
+            }
+            if rig.clients[player].bye() == Some(CloseReason::Unreachable) {
+                player = rig.player(0, 10);
+            }
+        }
+        assert_eq!(told(&rig, player), Some(150), "at {round_trip_ms} ms");
+        assert_eq!(rig.clients[player].turns(), run(10..150));
+        assert!(rig.clients.len() <= 2, "{} dials at {round_trip_ms} ms", rig.clients.len());
+    }
+}
+
+#[test]
+fn a_player_whose_link_leads_to_no_old_turn_is_reported_and_sent_away() {
+    let mut rig = Rig::new();
+    rig.hold = 1;
+    rig.save_empty(500);
+    let [_, other] = [(0, Link::default()), (1, Link([7; 8]))].map(|(seat, link)| {
+        let (grant, generation) = (Grant::Seat(Seat(seat)), Default::default());
+        let ticket = Ticket { match_id: match_id(), grant, expires_unix_s: 1000, generation };
+        let (ticket, start, mut bytes) = (&keys().sign(&ticket), Start::Turn(7), Vec::new());
+        frame::put(&mut bytes, &ClientMessage::Hello { version: VERSION, ticket, start });
+        Aside::Link(link).put(&mut bytes);
+        let player = rig.connect();
+        rig.edge.receive(rig.now, ConnId(player), bytes.len(), &bytes);
+        player
+    });
+    rig.wait_ms(500);
+    let reports = rig.hosts[0].received().into_iter().filter_map(|message| match message {
+        ToHost::OtherHistory { needs, feed, seat } => Some((needs, feed, seat)),
+        _ => None,
+    });
+    let [(needs, feed, seat @ Seat(1))] = Vec::from_iter(reports)[..] else {
+        panic!("not one report")
+    };
+    let conn = rig.hosts[0].received().into_iter().find_map(|message| match message {
+        ToHost::Attach { seat: Seat(1), conn, .. } => Some(conn),
+        _ => None,
+    });
+    rig.host_says(0, &ToEdge::OtherHistory { needs, feed, seat, conn: conn.unwrap() });
+    rig.wait_ms(20);
+    assert_eq!((rig.clients[other].bye(), told(&rig, other)), (Some(CloseReason::Ended), None));
 }

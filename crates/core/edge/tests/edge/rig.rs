@@ -38,6 +38,9 @@ pub struct Host {
     pub parts_left: Option<usize>,
     /// It takes these requests and never answers them.
     pub ignores: Option<fn(&ToHost) -> bool>,
+    pub round_trip: Duration,
+    /// The messages that it has yet to answer, and when it will.
+    in_flight: Vec<(Time, Vec<u8>)>,
     received: Vec<u8>,
 }
 
@@ -291,10 +294,20 @@ impl Rig {
                 for body in frame::each(&out).filter(|_| effect == UpstreamEffect::Send) {
                     if !self.hosts[host].silent {
                         frame::put_bytes(&mut self.hosts[host].received, body.unwrap());
-                        self.answer(host, Format::NEWEST.decode(body.unwrap()).unwrap());
+                        let due = self.now + self.hosts[host].round_trip;
+                        self.hosts[host].in_flight.push((due, body.unwrap().to_vec()));
+                        self.answer_due(host);
                     }
                 }
             }
+            (0..self.hosts.len()).for_each(|host| self.answer_due(host));
+        }
+    }
+
+    fn answer_due(&mut self, host: usize) {
+        let due = self.hosts[host].in_flight.extract_if(.., |it| it.0 <= self.now);
+        for (_, body) in Vec::from_iter(due) {
+            self.answer(host, Format::NEWEST.decode(&body).unwrap());
         }
     }
 
@@ -375,6 +388,7 @@ impl Rig {
             | ToHost::Sample { .. }
             | ToHost::Stall { .. }
             | ToHost::LateLink { .. }
+            | ToHost::OtherHistory { .. }
             | ToHost::DatedLeave { .. } => return,
             ToHost::Act { .. } | ToHost::Close { .. } | ToHost::Detach { .. } => return,
             ToHost::Outcome { .. } | ToHost::Heartbeat | ToHost::Late => return,

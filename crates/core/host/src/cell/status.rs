@@ -1,6 +1,6 @@
 //! What each host tells the others about itself.
 
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, OptionalSince, Since};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -45,6 +45,12 @@ pub struct Status {
     pub may_be_new: bool,
     /// It sends heartbeats often enough to be suspected after this much silence.
     pub failure_timeout: Option<Duration>,
+    /// It has keys of a sealed key group, which the present one has yet to take over.
+    #[serde(default, with = "Since::<3>")]
+    pub has_sealed_keys: bool,
+    /// It has matches of a sealed group, which it has yet to archive.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub has_sealed_matches: bool,
 }
 
 /// The formats that a host supports, which it tells the others with every status.

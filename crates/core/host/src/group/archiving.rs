@@ -33,6 +33,7 @@ impl Hosted {
             result: Some(self.room.result()),
             held: self.held.is_some(),
             cut_off: None,
+            other_history: self.lifted.iter().flat_map(|it| it.other_history.iter()).collect(),
             suspended: self.room.is_suspended(),
             parent: self.room.parent(),
             archived_snapshots: self.room.archived_snapshots(),

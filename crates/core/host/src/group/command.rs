@@ -2,12 +2,13 @@
 
 use crate::api::keys::{KeyRequest, OtherKeys};
 use crate::group::hold::{Claims, Hold, KnownTurns, Waited};
+use crate::group::idempotency::TiedKey;
 use crate::ids::SegmentNumber;
 use ironfield_protocol::api::ArchivedSnapshot;
 use ironfield_protocol::format::{Needs, REHEARSAL, Since};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::registration::Registration;
-use ironfield_protocol::{CellId, CutOffReason, Digest, MatchId, MatchSpec, frame};
+use ironfield_protocol::{CellId, CutOffReason, Digest, MatchId, MatchSpec, Seat, frame};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -96,6 +97,10 @@ pub enum Command<'a> {
     Waited(Needs<3>, MatchId, Waited),
     /// Cuts a room off for these claims, unless it has closed a turn since its hold.
     CutOffLate(Needs<3>, MatchId, Claims),
+    /// Takes over some keys of a sealed key group.
+    InheritKeys(Needs<3>, Vec<TiedKey>),
+    /// Notes a seat that has come after a hold, with turns that the room lacks.
+    OtherHistory(Needs<3>, MatchId, Seat),
     /// Increments a counter in the state. It is proposed only in the rehearsal of an upgrade, where
     /// it stands for a new kind of command.
     Rehearse(Needs<REHEARSAL>),

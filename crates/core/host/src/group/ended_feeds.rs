@@ -4,6 +4,7 @@ use crate::context::Context;
 use crate::feeds::{Feed, Page};
 use crate::group::command::Slot;
 use crate::group::state::State;
+use ironfield_core_room::{Sequencer, UploadPolicy};
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, ToEdge, ToHost};
 use ironfield_protocol::{MatchId, TurnNumber};
 
@@ -31,9 +32,12 @@ pub fn on_feed(feed: Feed, slot: Slot, message: ToHost, state: &State, cx: &mut 
         (ToHost::Fetch { from, urgency, .. }, Some(hosted)) => {
             return Page::new(cx.now, feed, hosted.id, from, urgency).fill(state.turns(hosted), cx);
         }
-        (ToHost::Attach { feed, seat, conn, epoch, .. }, _) => {
+        (ToHost::Attach { feed, seat, conn, epoch, .. }, Some(hosted)) => {
             let epoch = epoch.unwrap_or(Epoch { term: 0, count: 0 });
-            ToEdge::Attached { feed, seat, conn, epoch, first_seq: 0 }
+            // With a lower number, a game that has restarted would take an old input for its new one.
+            let first_seq =
+                Sequencer::new(&hosted.room, cx.now, UploadPolicy::OnDemand).attach(cx.now, seat);
+            ToEdge::Attached { feed, seat, conn, epoch, first_seq }
         }
         (ToHost::FindSnapshot { feed, before }, _) => {
             ToEdge::Snapshot { feed, before, snapshot: None, is_ranked: false }

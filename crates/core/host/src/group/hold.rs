@@ -50,6 +50,8 @@ pub struct Waited {
 pub struct Lifted {
     pub turns: TurnNumber,
     pub held: Held,
+    /// The seats that have come too late for that, after this hold or an earlier one.
+    pub other_history: SeatSet,
 }
 
 /// What a held room has heard from its players and their edges.

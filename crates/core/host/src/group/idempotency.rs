@@ -41,6 +41,14 @@ struct Claim {
     made_by_s: Option<u32>,
 }
 
+/// A key on its way from a sealed key group to the next.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TiedKey {
+    pub key: Digest,
+    request: Digest,
+    id: MatchId,
+}
+
 /// A cell's idempotency keys. All times in it are the key group's age in seconds.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Keys {
@@ -130,6 +138,34 @@ impl Keys {
         })
     }
 
+    /// Every key that has not expired.
+    pub fn all(&self, now_s: u32) -> Vec<TiedKey> {
+        let earlier = self.earlier.unexpired(now_s).filter_map(|(key, value)| {
+            read_row(value).map(|(request, id)| TiedKey { key: Digest(*key), request, id })
+        });
+        let recent = self.claims.iter().map(|(&key, &Claim { request, id, .. })| TiedKey {
+            key,
+            request,
+            id,
+        });
+        earlier.chain(recent).collect()
+    }
+
+    pub fn has(&self, tied: &TiedKey, now_s: u32) -> bool {
+        self.find(tied.key, tied.request, now_s).is_some()
+    }
+
+    /// Takes over those keys of a sealed key group that have not been tied since. They may be of either kind.
+    pub fn inherit(&mut self, keys: Vec<TiedKey>, now_s: u32) {
+        (self.foreign_keys_until_s, self.ordered_keys_until_s) =
+            (expiry(now_s), Some(expiry(now_s)));
+        for tied @ TiedKey { key, request, id } in keys {
+            if !self.has(&tied, now_s) {
+                self.claims.insert(key, Claim { request, id, made_by_s: None });
+            }
+        }
+    }
+
     /// Forgets the keys that have had their hour. Call it at each step of the group's age.
     pub fn expire(&mut self, now_s: u32) {
         self.claims.retain(|_, claim| now_s - *claim.made_by_s.get_or_insert(now_s) <= KEY_LIFE_S);
@@ -185,10 +221,7 @@ impl Keys {
 
     fn find(&self, key: Digest, request: Digest, now_s: u32) -> Option<Result<Reply, Refusal>> {
         let recent = self.claims.get(&key).map(|claim| (claim.request, claim.id));
-        let (first_request, id) = recent.or_else(|| {
-            let (request, id) = self.earlier.find(&key.0, now_s)?.split_first_chunk()?;
-            Some((Digest(*request), MatchId(id.try_into().ok()?)))
-        })?;
+        let (first_request, id) = recent.or_else(|| read_row(self.earlier.find(&key.0, now_s)?))?;
         Some(if first_request == request { Ok(Reply::Id(id)) } else { Err(Refusal::KeyReused) })
     }
 
@@ -199,6 +232,12 @@ impl Keys {
         self.claims.insert(key, Claim { request, id, made_by_s: None });
         Ok(Reply::Id(id))
     }
+}
+
+/// The request and the id in a row's value.
+fn read_row(value: &[u8]) -> Option<(Digest, MatchId)> {
+    let (request, id) = value.split_first_chunk()?;
+    Some((Digest(*request), MatchId(id.try_into().ok()?)))
 }
 
 /// The time by which every key that is here at `now_s` will have expired.

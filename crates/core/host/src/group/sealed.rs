@@ -8,11 +8,12 @@ use crate::api::call::Refusal;
 use crate::cell::{ANNOUNCED_WITHIN, seals};
 use crate::context::Context;
 use crate::group::command::Command;
+use crate::group::idempotency::TiedKey;
 use crate::group::replay::replay;
 use crate::group::state::{Compacted, State};
 use crate::ids::SegmentId;
 use crate::raft::log::{Body, Log};
-use ironfield_protocol::format::Unreadable;
+use ironfield_protocol::format::{Needs, Unreadable};
 use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
 use std::collections::BTreeMap;
@@ -20,6 +21,9 @@ use std::time::Duration;
 
 pub const REVIEW_EVERY: Duration = Duration::from_millis(200);
 const ARCHIVE_RETRY_AFTER: Duration = Duration::from_secs(3);
+
+/// For how long a segment's only file is read again before it is given up, since read errors may pass.
+const REREAD_FOR: Duration = Duration::from_secs(20);
 
 /// A replica stays for this many times `linger`, since players may return long after the seal.
 const LINGERS: u32 = 60;
@@ -30,25 +34,34 @@ pub struct Sealed {
     pub state: State,
     began: Time,
     has_told_edges: bool,
+    /// Since when some file of a lost segment has been unreadable here.
+    unreadable_since: Option<Time>,
     /// The matches that this replica has yet to archive, each with the time of its next try.
     unarchived: BTreeMap<MatchId, Time>,
+    /// The idempotency keys that the next key group has yet to take over.
+    pub keys: Vec<TiedKey>,
 }
 
 impl Sealed {
     pub fn new(id: GroupId, log: Log, cx: &mut Context) -> Result<Sealed, Unreadable> {
-        let (mut state, made) = replay(id, &log, log.hard_state.commit, cx.formats.newest)?;
-        // A later match may have been given to its players too. Its recorded turns are the same in any history.
+        let (mut state, _) = replay(id, &log, log.hard_state.commit, cx.formats.newest)?;
+        // A later match or key may have been answered too. Recorded turns are the same in any history.
         for entry in log.after(log.hard_state.commit) {
             if let Body::Command(encoded) = &entry.body
                 && let Ok((format, command)) = cx.formats.newest.read_tagged(encoded)
-                && let Command::Create { .. } | Command::Preload { .. } | Command::FinishFork(..) =
-                    command
+                && let Command::Create { .. }
+                | Command::Preload { .. }
+                | Command::FinishFork(..)
+                | Command::Claim { .. }
+                | Command::ClaimAtHome { .. }
+                | Command::InheritKeys(..) = command
             {
                 _ = format.scope(|| state.apply(command, encoded, |_, _| {}));
             }
         }
         state.seal();
-        // Another replica may lack these, and have no entries to make them from.
+        // Another replica may lack these, and know them to be committed. No two segments have one name.
+        let (_, made) = replay(id, &log, log.last().index, cx.formats.newest)?;
         for Compacted { number, blocks } in made {
             let segment = SegmentId { group: id, number };
             if !blocks.is_empty() && !cx.segments.has(segment) {
@@ -62,7 +75,17 @@ impl Sealed {
         cx.wal.base(cx.now, id, &log);
         let matches = state.rooms().map(|(_, hosted)| hosted).filter(|hosted| !hosted.loading);
         let unarchived = matches.map(|hosted| (hosted.id, cx.now + REVIEW_EVERY)).collect();
-        Ok(Sealed { id, log, state, began: cx.now, has_told_edges: false, unarchived })
+        let keys = Needs::<3>::met_by(cx.formats.in_use).map_or(Vec::new(), |_| state.tied_keys());
+        Ok(Sealed {
+            id,
+            log,
+            state,
+            began: cx.now,
+            has_told_edges: false,
+            unreadable_since: None,
+            unarchived,
+            keys,
+        })
     }
 
     /// What it announces in place of a leader's term.
@@ -111,8 +134,11 @@ impl Sealed {
             let leads = ToEdge::Leads { group: self.id, term: self.rank() };
             cx.feeds.edges().for_each(|edge| cx.out.edge(edge, &leads));
         }
+        let is_unreadable = cx.segments.verify_lost(self.id);
+        self.unreadable_since = is_unreadable.then(|| self.unreadable_since.unwrap_or(cx.now));
+        let has_reread = self.unreadable_since.is_none_or(|since| cx.now - since >= REREAD_FOR);
         let is_awaited = |it: SegmentId| it.group == self.id && !cx.segments.is_gone(it, &cx.cell);
-        if !cx.segments.lost().any(is_awaited) {
+        if has_reread && !cx.segments.lost().any(is_awaited) {
             cx.segments.accept_loss(self.id);
         }
         let now = cx.now;
@@ -133,6 +159,7 @@ impl Sealed {
         let must_make_way =
             cx.is_leaving() || cx.out_of_room || !cx.segments.given_up(self.id).is_empty();
         self.unarchived.is_empty()
+            && self.keys.is_empty()
             && (self.state.rooms().next().is_none() || has_lingered || must_make_way)
     }
 }

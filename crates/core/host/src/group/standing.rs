@@ -49,7 +49,15 @@ impl Hosted {
     /// Lets a held room go on.
     pub(super) fn play_on(&mut self) {
         let held = self.held.take().filter(|_| Needs::<3>::met_by_scope().is_some());
-        self.lifted = held.map(|held| Box::new(Lifted { turns: self.room.turns(), held }));
+        let other_history = self.lifted.take().map_or(SeatSet::EMPTY, |it| it.other_history);
+        self.lifted =
+            held.map(|held| Box::new(Lifted { turns: self.room.turns(), held, other_history }));
+    }
+
+    /// The seats that have come with another history, if the room is live and has closed a turn since a hold.
+    pub fn latecomers(&self) -> Option<SeatSet> {
+        let lifted = self.lifted.as_ref().filter(|it| it.turns < self.room.turns())?;
+        self.may_go_on().then_some(lifted.other_history)
     }
 
     /// The hold that has let the room go on, if that has closed no turn since.

@@ -104,6 +104,19 @@ impl Tablets {
         self.0.iter().rev().find_map(|tablet| tablet.find(wanted, key, now_s))
     }
 
+    /// The key and the value of each row that has not expired by `now_s`, if keys have `N` bytes.
+    pub fn unexpired<const N: usize>(&self, now_s: u32) -> impl Iterator<Item = (&[u8; N], &[u8])> {
+        let rows = self.0.iter().filter_map(|tablet| {
+            let rows = tablet.bytes.get(tablet.rows as usize * FINGERPRINT_BYTES..)?;
+            Some(rows.chunks_exact(rows.len().checked_div(tablet.rows as usize)?.max(1)))
+        });
+        rows.flatten().filter_map(move |row| {
+            let (key, rest) = row.split_first_chunk()?;
+            let (until_s, value) = rest.split_first_chunk::<TIME_BYTES>()?;
+            (now_s <= u32::from_le_bytes(*until_s)).then_some((key, value))
+        })
+    }
+
     pub fn expire(&mut self, now_s: u32) {
         self.0.retain(|tablet| now_s <= tablet.until_s);
     }

@@ -122,6 +122,7 @@ impl Host {
                 | ToHost::Stall { feed, .. }
                 | ToHost::Login { feed, .. }
                 | ToHost::LateLink { feed, .. }
+                | ToHost::OtherHistory { feed, .. }
                 | ToHost::DatedLeave { feed, .. }
                 | ToHost::Close { feed }
                 | ToHost::Confirm { feed }

@@ -28,7 +28,9 @@ impl Host {
     pub(super) fn key_group_for_calls(&self) -> Result<GroupId, Refusal> {
         let cell = &self.cx.cell;
         let id = cell.register.key_group_id().filter(|&id| !cell.is_sealed(id));
-        let id = id.ok_or(Refusal::Unavailable)?;
+        let lacks_keys =
+            cell.hosts().any(|(host, it)| it.status.has_sealed_keys && !cell.is_lost(host));
+        let id = id.filter(|_| !lacks_keys).ok_or(Refusal::Unavailable)?;
         if let Some(group) = self.replicas.get(id).and_then(Replica::active) {
             let members = &group.consensus.members;
             let refusing = members.voters.iter().filter(|&&host| cell.refuses_writes(host));
@@ -45,7 +47,8 @@ impl Host {
     pub(super) fn founding_vote(&self) -> Option<u64> {
         let cell = &self.cx.cell;
         let missed = cell.register.key_group_id();
-        let holds_it = missed.is_some_and(|id| self.replicas.get(id).is_some());
+        let holds_it =
+            missed.and_then(|id| self.replicas.get(id)).is_some_and(|it| it.sealed().is_none());
         let hosts: Vec<_> = cell.hosts_not_lost().collect();
         (!holds_it && self.cx.wal.notes.proposal().is_none())
             .then(|| FxBuildHasher.hash_one((hosts, cell.register.decisions.count(), missed)))

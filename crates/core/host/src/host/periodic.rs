@@ -55,6 +55,7 @@ impl Host {
         self.shed_uploads();
         self.cx.failure_detector.follow(&self.cx.cell, now);
         self.found_key_group_if_unanimous();
+        self.offer_sealed_keys();
         if now >= self.periodic.next_tidy {
             self.periodic.next_tidy = now + TIDY_EVERY;
             let (cell, served) = (&mut self.cx.cell, Vec::from_iter(self.replicas.served()));
@@ -145,6 +146,8 @@ impl Host {
             may_lack_groups: self.may_have_erased_the_key_group(),
             may_be_new: self.cx.wal.doubt().is_some_and(|it| it.loss == Loss::Unconfirmed),
             failure_timeout: Some(self.cx.config.failure_timeout),
+            has_sealed_keys: self.sealed_keys().is_some(),
+            has_sealed_matches: self.has_sealed_matches(),
         };
         let cx = &mut self.cx;
         cx.cell.on_status(cx.now, cx.config.id, status);

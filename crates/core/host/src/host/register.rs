@@ -86,7 +86,9 @@ impl Host {
         if self.cx.cell.register.key_group_id() != former {
             self.review_doubt();
             // A host whose loss was accepted may come back with the former key group after all.
-            self.on_tombstones(former.into_iter().collect());
+            // A sealed one cannot run again, and has keys to hand on.
+            let unsealed = former.filter(|&id| !self.cx.cell.is_sealed(id));
+            self.on_tombstones(unsealed.into_iter().collect());
             self.join_key_group();
         }
     }

@@ -100,7 +100,18 @@ impl Host {
         };
         // A silent host may have a replica that knows the match.
         let has_heard_all = cell.has_heard_all_for(now, ANNOUNCED_WITHIN);
+        // A replica that knows less of the log may still have the match beyond its commit index.
+        let is_archiving = cell.hosts().any(|(host, it)| {
+            it.status.has_sealed_matches && host != cell.me && !cell.is_silent(now, host)
+        });
+        let known = known.or(is_archiving.then_some(Refusal::Unavailable));
         known.unwrap_or(if has_heard_all { Refusal::NoSuchMatch } else { Refusal::LogLost(id) })
+    }
+
+    pub(super) fn has_sealed_matches(&self) -> bool {
+        let mut replicas =
+            self.cx.cell.register.sealed.iter().filter_map(|&id| self.replicas.get(id)?.sealed());
+        replicas.any(|sealed| sealed.unarchived().next().is_some())
     }
 
     /// Answers an edge that has found no leader for a sealed group.
@@ -138,7 +149,7 @@ impl Host {
         self.sealed_in_archive.retain(|_, &mut (_, at)| cx.now - at < ARCHIVE_ANSWER_KEPT_FOR);
         let in_archive = self.sealed_in_archive.get(&room).map_or(InArchive::Unknown, |it| it.0);
         let answer = match (in_archive, Needs::met_by(cx.out.edge_format(edge))) {
-            (InArchive::Unknown, _) => {
+            (InArchive::Unknown | InArchive::Unlikely, _) => {
                 cx.ask_archive(room, rank(0));
                 ToEdge::Closed { feed, why: FeedCloseReason::NotLeader { hint: None } }
             }

@@ -4,6 +4,7 @@
 use crate::api::call::{Call, CallId, LABEL_BYTES_MAX, Refusal, Reply};
 use crate::feeds::Feed;
 use crate::group::command::{self, Command, Slot};
+use crate::group::idempotency::TiedKey;
 use crate::group::state::{Hosted, Outcome};
 use crate::interface::InArchive;
 use crate::leader::state::{Leading, Led};
@@ -53,8 +54,18 @@ impl Leading<'_> {
             _ if self.leader.hear_archive(self.cx.now, id, answer) => {}
             InArchive::Yes => _ = self.consensus.propose(&Command::FoundInArchive(id), self.cx),
             InArchive::No => _ = self.leader.reserved.insert(id, self.cx.now + RESERVATION),
-            InArchive::Unknown => {}
+            InArchive::Unlikely | InArchive::Unknown => {}
         }
+    }
+
+    /// Whether the group has saved these keys of a sealed one. If not, they are proposed.
+    pub fn inherit_keys(&mut self, needs: Needs<3>, keys: Vec<TiedKey>) -> bool {
+        let has_them = self.state.has_keys(&keys);
+        // Otherwise the last entry may be this very batch.
+        if !has_them && self.consensus.committed() == self.consensus.log().last().index {
+            self.consensus.propose(&Command::InheritKeys(needs, keys), self.cx);
+        }
+        has_them
     }
 
     pub fn on_call(&mut self, call_id: CallId, call: Call) {

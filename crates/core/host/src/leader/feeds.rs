@@ -105,6 +105,9 @@ impl Leading<'_> {
                 let generation = hosted.room.pass_generation(seat);
                 self.hear_seat(hosted, seat, generation, Some(next_turn), Some(link));
             }
+            ToHost::OtherHistory { seat, .. } if subscribers.holder(seat) == Some(feed) => {
+                self.on_other_history(slot, seat);
+            }
             ToHost::DatedLeave { needs, seat, played, .. } => {
                 let holder = subscribers.places[seat].holder;
                 if let Some(Holder { conn, .. }) = holder.filter(|holder| holder.feed == feed)
@@ -142,6 +145,7 @@ impl Leading<'_> {
                 }
                 self.hear_seat(hosted, seat, generation, next_turn, link);
                 self.attach(slot, seat, Holder { feed, conn }, epoch);
+                self.check_latecomer(slot, seat, Holder { feed, conn }, next_turn, link);
             }
             ToHost::Attach { seat, conn, .. } => {
                 self.cx.out.edge(edge, &ToEdge::Displaced { feed: id, seat, conn });
@@ -197,6 +201,7 @@ impl Leading<'_> {
             | ToHost::Stall { .. }
             | ToHost::Login { .. }
             | ToHost::LateLink { .. }
+            | ToHost::OtherHistory { .. }
             | ToHost::Open { .. }
             | ToHost::Ping
             | ToHost::Late

@@ -81,6 +81,10 @@ impl Hearing {
     }
 
     fn needs_the_archive(&self) -> bool {
+        // The other copies may have gone back to backups too, so it also takes a player who knows of no end.
+        if self.in_archive == Some(InArchive::Unlikely) && !self.claims.attached.is_empty() {
+            return false;
+        }
         self.claims.confirming.is_empty() && self.in_archive != Some(InArchive::No)
     }
 

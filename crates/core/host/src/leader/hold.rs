@@ -7,7 +7,9 @@ use crate::group::state::Hosted;
 use crate::interface::InArchive;
 use crate::leader::hearing::{Hearing, Verdict};
 use crate::leader::state::{Leader, Leading, Led};
+use crate::leader::subscribers::Holder;
 use ironfield_protocol::format::Needs;
+use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{Link, MatchId, PassGeneration, Seat, Time, TurnNumber};
 use std::time::Duration;
 
@@ -78,6 +80,54 @@ impl Leading<'_> {
         if is_in_doubt && link.is_none() && is_first {
             owing_links.insert(seat);
             self.leader.links_due.insert(hosted.id, self.cx.now + LINK_FOLLOWS_WITHIN);
+        }
+    }
+
+    /// Compares the claim of a seat that has just attached with the log, if it is too late for a hold.
+    pub(super) fn check_latecomer(
+        &mut self,
+        slot: Slot,
+        seat: Seat,
+        holder: Holder,
+        next_turn: Option<TurnNumber>,
+        link: Option<Link>,
+    ) {
+        if let Some(hosted) = self.state.get(slot).filter(|it| it.latecomers().is_some())
+            && let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot)
+            && subscribers.places[seat].holder == Some(holder)
+            && let Some(next_turn) = next_turn
+        {
+            let (links, lacks) =
+                (self.state.turns(hosted).last_links(), hosted.room.turns().checked_sub(next_turn));
+            let ours = lacks.and_then(|lacks| links.iter().nth_back(lacks as usize));
+            if next_turn > sequencer.turns_closed()
+                || link.zip(ours).is_some_and(|(theirs, &ours)| theirs != ours)
+            {
+                self.on_other_history(slot, seat);
+            }
+        }
+    }
+
+    /// Records that the seat's player has turns which a hold did not hear of, and has it sent away.
+    pub(super) fn on_other_history(&mut self, slot: Slot, seat: Seat) {
+        let Some(hosted) = self.state.get(slot) else { return };
+        let Some((known, needs)) = hosted.latecomers().zip(Needs::met_by(self.cx.formats.in_use))
+        else {
+            return;
+        };
+        if !known.contains(seat) {
+            tracing::warn!(id = %hosted.id, seat = seat.0, "a seat claims turns that its match has lost");
+            self.consensus.propose(&Command::OtherHistory(needs, hosted.id, seat), self.cx);
+        }
+        if let Some(Holder { feed, conn }) =
+            self.leader.led(slot).and_then(|led| led.subscribers.places[seat].holder)
+            && let Some(needs) = Needs::met_by(self.cx.out.edge_format(feed.edge))
+        {
+            self.tell_once_confirmed(
+                feed,
+                slot,
+                ToEdge::OtherHistory { needs, feed: feed.id, seat, conn },
+            );
         }
     }
 

@@ -392,6 +392,17 @@ impl Segments {
         changed
     }
 
+    /// Has the files of the group's lost segments read again, and returns whether this disk has any.
+    pub fn verify_lost(&mut self, group: GroupId) -> bool {
+        let files = self.damaged.range(all_of(group)).copied();
+        let lost =
+            Vec::from_iter(files.filter(|&id| self.is_lost(id) && !self.given_up.contains(&id)));
+        if self.to_verify.is_empty() {
+            self.to_verify.extend(&lost);
+        }
+        !lost.is_empty()
+    }
+
     pub fn given_up(&self, group: GroupId) -> BTreeSet<SegmentNumber> {
         self.given_up.range(all_of(group)).map(|id| id.number).collect()
     }

@@ -97,6 +97,8 @@ pub struct Cell {
     /// While this is set, no host can store a peer's copy of a damaged segment.
     pub repairs_fail: bool,
     pub archive_is_down: bool,
+    /// Whether one folder of the archive is out of reach.
+    pub archive_lacks_a_host: bool,
     pub archived: BTreeSet<MatchId>,
     pub evidence: BTreeSet<EvidenceId>,
     /// The turns of each prefix that was archived, in order. Those of the watched match are checked.
@@ -143,6 +145,8 @@ pub struct Cell {
     pub revoked: Vec<FeedId>,
     /// The seats that were asked to upload a snapshot, in order.
     pub asked_to_upload: Vec<Seat>,
+    /// The seats that were sent away for having turns which the match has lost.
+    pub with_other_history: Vec<Seat>,
     hosts: BTreeMap<NodeId, Host>,
     /// The segments that hosts have exported. An index into this stands for a file's bytes, which
     /// only the storage crate understands.
@@ -554,6 +558,7 @@ impl Cell {
                 self.departures += usize::from(departure.is_some());
             }
             ToEdge::UploadWanted { seat, .. } => self.asked_to_upload.push(seat),
+            ToEdge::OtherHistory { seat, .. } => self.with_other_history.push(seat),
             ToEdge::Confirmed { .. } => self.confirmations += 1,
             ToEdge::Displaced { feed, .. } => self.displaced.push(feed),
             ToEdge::Revoked { feed: FeedId(0), .. } => {
@@ -643,6 +648,7 @@ impl Cell {
                 let answer = match self.archived.contains(&room) {
                     _ if self.archive_is_down => InArchive::Unknown,
                     true => InArchive::Yes,
+                    false if self.archive_lacks_a_host => InArchive::Unlikely,
                     false => InArchive::No,
                 };
                 Done::ArchiveAnswered { room, term, answer }

@@ -270,6 +270,25 @@ fn a_seat_that_lies_is_named_beside_those_that_come_just_after_it() {
     assert_eq!((ahead, confirming), (vec![Seat(1)], vec![Seat(0), Seat(2)]));
 }
 
+/// A known issue. The claims are the same if the others lost contact just as backups were made.
+#[test]
+#[should_panic(expected = "a lie has cost the match")]
+fn a_lone_seat_that_lies_cannot_have_the_match_cut_off() {
+    let mut story = Story::playing();
+    let end = story.cut_power();
+    (0..3).for_each(|seat| story.claim(seat, Some(end + u32::from(seat == 1))));
+    story.cell.idle_s(3);
+    assert_eq!(story.status().cut_off, None, "a lie has cost the match");
+}
+
+#[test]
+fn a_lone_seat_that_is_ahead_is_not_outvoted() {
+    let (mut story, end) = Story::restored();
+    [0, 2].into_iter().for_each(|seat| story.claim(seat, Some(end)));
+    story.claim(1, Some(story.seen()));
+    assert_eq!(story.cut_off_within(1).ahead, [Seat(1)]);
+}
+
 #[test]
 fn an_edge_that_has_had_more_turns_cuts_the_match_off() {
     let (mut story, end) = Story::restored();
@@ -700,6 +719,36 @@ fn seats_that_send_no_link_do_not_confirm_a_deposed_leaders_turns() {
 }
 
 #[test]
+fn one_silent_folder_stops_no_match_to_which_players_return() {
+    let mut story = Story::paused();
+    story.cell.archive_lacks_a_host = true;
+    story.cut_power();
+    story.assert_held_for(610);
+    (0..3).for_each(|seat| story.claim(seat, None));
+    story.assert_goes_on_within(1);
+}
+
+#[test]
+fn a_seat_that_comes_with_lost_turns_after_the_hold_is_sent_away_and_named_in_the_status() {
+    for late_by_s in [1, 7] {
+        let mut story = Story::playing();
+        let backups = story.cell.disks.clone();
+        story.cell.run_ms(5000);
+        let had = story.seen();
+        let end = story.restore(backups);
+        story.cell.turns.truncate(end as usize);
+        story.attach(0, Some(end - 5), None);
+        story.assert_plays_within(30 + late_by_s);
+        assert_eq!(story.seen() > had, late_by_s == 7);
+        story.claim(2, Some(story.seen()));
+        story.attach(1, Some(had), Some(Link([7; 8])));
+        story.cell.run_ms(200);
+        assert_eq!(story.status().other_history, [Seat(1)]);
+        assert_eq!(story.cell.with_other_history, [Seat(1)]);
+    }
+}
+
+#[test]
 fn a_confirmed_match_needs_no_archive() {
     let mut story = Story::playing();
     story.cell.archive_is_down = true;
@@ -910,6 +959,23 @@ fn a_match_that_was_created_after_the_backups_and_a_later_power_cut_is_not_denie
     story.call(create_call(id, MatchSpec::default())).unwrap();
     story.restore(backups);
     assert_ne!(story.call(Call::Inspect(id)), Err(Refusal::NoSuchMatch), "the match is denied");
+}
+
+/// A known issue. A tombstone does not say that its group has had a hold.
+#[test]
+#[should_panic(expected = "the match is denied")]
+fn a_match_that_was_created_after_the_backups_is_not_denied_once_its_group_is_disbanded() {
+    let (mut story, id) = with_a_match_lost(|_, _| {});
+    (0..3).for_each(|seat| story.claim(seat, None));
+    story.cell.stop_watching();
+    story.cell.run_ms(100);
+    story.call(Call::End(story.id)).unwrap();
+    story.cell.idle_s(300);
+    assert_ne!(
+        story.cell.call(HOSTS[0], Call::Inspect(id)),
+        Err(Refusal::NoSuchMatch),
+        "the match is denied"
+    );
 }
 
 #[test]

@@ -187,6 +187,27 @@ fn the_players_of_a_match_that_no_remaining_disk_knows_hear_of_a_cut_off_unless_
 }
 
 #[test]
+fn a_match_gets_no_final_answer_while_a_replica_that_knows_less_has_yet_to_archive_it() {
+    let mut cell = Cell::new(3);
+    let (first, [a, b, c]) = cell.play();
+    let Ok(Reply::Id(id)) = cell.call(a, Call::Allocate) else { panic!("no id") };
+    cell.cut_off.insert(a);
+    cell.call(a, create_call(id, MatchSpec::default())).unwrap_err();
+    assert_turns_flow(&mut cell);
+    [a, b].into_iter().for_each(|host| cell.stop(host));
+    cell.cut_off.clear();
+    accept_losses(&mut cell, c, &[a, b]);
+    seal(&mut cell, &[c], first);
+    cell.archive_is_down = true;
+    cell.start(a);
+    cell.run_ms(5000);
+    assert_eq!(cell.call(c, Call::Inspect(id)), Err(Refusal::Unavailable));
+    cell.archive_is_down = false;
+    cell.run_ms(5000);
+    assert_eq!(kept(&cell, id), Some(0));
+}
+
+#[test]
 fn a_replica_that_runs_on_beside_two_blank_disks_lists_the_matches_that_a_seal_would_cut_off() {
     let mut cell = Cell::new(3);
     let (id, [a, b, c]) = cell.play();
@@ -350,6 +371,24 @@ fn a_sealed_replica_fetches_a_segment_from_another_and_gives_up_only_one_that_is
     }
 }
 
+#[test]
+fn a_seal_gives_up_no_segment_for_read_errors_that_pass() {
+    let mut cell = Cell::new(3);
+    let (id, hosts @ [_, _, c]) = cell.play();
+    cell.run_ms(10_000);
+    hosts[..2].iter().for_each(|&host| add_host(&mut cell, host));
+    cell.start(c);
+    cell.run_ms(5000);
+    let files = std::mem::take(&mut cell.disks.get_mut(&c).unwrap().segments);
+    cell.call(c, Call::AcceptDamage(id.group())).unwrap();
+    cell.run_ms(15_000);
+    assert_eq!(kept(&cell, id), None, "it was archived without its turns");
+    cell.disks.get_mut(&c).unwrap().segments = files;
+    cell.run_ms(5000);
+    assert!(kept(&cell, id).is_some() && cell.stats(c).segments_missing == 0);
+    assert!(!cell.disks[&c].segments.is_empty());
+}
+
 /// Seals the group at `last`, which has its only log and has yet to find that its first segment is gone.
 /// That segment is sound on `holder`.
 fn seal_and_assert_that_the_segment_is_fetched(
@@ -444,6 +483,86 @@ fn a_sealed_key_group_is_replaced_and_the_cell_takes_matches_again() {
     let (candidate, _) = cell.play();
     let claim = Call::Claim { key: Digest::of(b"key"), request: Digest::of(b""), candidate };
     assert_eq!(cell.call(NodeId(1), claim), Ok(Reply::Id(candidate)));
+}
+
+#[test]
+fn a_sealed_key_groups_last_disk_hands_its_keys_on_before_any_is_claimed_again() {
+    let mut cell = Cell::configured(3, |config| config.tablet_rows_min = 100);
+    let (first, [a, b, c]) = cell.play();
+    cell.stop_watching();
+    let claim = |cell: &mut Cell, number: u32, candidate| {
+        let key = Digest::of(&number.to_le_bytes());
+        let call = Call::Claim { key, request: key, candidate };
+        [a, b, c]
+            .into_iter()
+            .cycle()
+            .take(30_000)
+            .find_map(|host| cell.call(host, call.clone()).ok())
+    };
+    for number in 0..2500 {
+        assert_eq!(claim(&mut cell, number, first), Some(Reply::Id(first)));
+    }
+    [a, b].into_iter().for_each(|host| add_host(&mut cell, host));
+    cell.start(c);
+    cell.run_ms(5000);
+    for view in cell.overview(c).groups {
+        cell.call(c, Call::AcceptDamage(view.id)).unwrap();
+    }
+    let is_kept =
+        |cell: &mut Cell, key| claim(cell, key, MatchId::default()) == Some(Reply::Id(first));
+    let forgotten = Vec::from_iter((0..2500).rev().filter(|&key| !is_kept(&mut cell, key)));
+    assert!(forgotten.is_empty(), "{} keys, from {}", forgotten.len(), forgotten[0]);
+}
+
+#[test]
+fn a_game_that_restarts_after_a_seal_numbers_its_inputs_above_those_in_the_turns() {
+    let mut cell = Cell::new(3);
+    let (id, [a, b, c]) = cell.play();
+    act(&mut cell, a, b"saved as input 1");
+    cell.run_ms(3000);
+    [a, b].into_iter().for_each(|host| cell.stop(host));
+    accept_losses(&mut cell, c, &[a, b]);
+    seal(&mut cell, &[c], id);
+    cell.first_seqs.clear();
+    act(&mut cell, c, b"never saved");
+    cell.run_ms(10);
+    assert!(cell.first_seqs[0] > 1);
+}
+
+/// The third host has saved the entry that makes a segment, and never learns that it is committed.
+#[test]
+fn a_sealed_replica_offers_every_segment_that_it_has_as_entries() {
+    let mut cell = Cell::new(3);
+    let (id, [a, b, c]) = cell.play();
+    let of_group = |cell: &Cell, host| {
+        cell.disks[&host].segments.keys().copied().find(|it| it.group == id.group())
+    };
+    cell.lags.insert(a, crate::ms(10));
+    while of_group(&cell, a).is_none() {
+        cell.run_ms(1);
+    }
+    cell.lags.clear();
+    [a, b, c].into_iter().for_each(|host| cell.stop(host));
+    cell.run_ms(100);
+    let segment = of_group(&cell, a).unwrap();
+    assert_eq!(of_group(&cell, c), None);
+    cell.start(c);
+    accept_losses(&mut cell, c, &[a, b]);
+    seal(&mut cell, &[c], id);
+    assert!(cell.disks[&c].segments.get(&segment) == cell.disks[&a].segments.get(&segment));
+}
+
+/// A known issue. The disk is the same if the leader died before it had saved that turn, and another took its place.
+#[test]
+#[should_panic(expected = "a turn that was delivered is not kept")]
+fn a_seal_keeps_the_last_turn_that_the_remaining_disk_has() {
+    let mut cell = Cell::new(3);
+    let (id, [a, b, c]) = cell.play();
+    [a, b].into_iter().for_each(|host| cell.stop(host));
+    cell.start(c);
+    accept_losses(&mut cell, c, &[a, b]);
+    let kept = seal(&mut cell, &[c], id);
+    assert_eq!(kept as usize, cell.turns.len(), "a turn that was delivered is not kept");
 }
 
 #[test]

@@ -76,6 +76,9 @@ impl Node {
                 match archive.complete_match(self, id, &question.lost_hosts).await {
                     Ok(true) => question.answer = InArchive::Yes,
                     Ok(false) => question.answer = InArchive::No,
+                    Err(_) if archive.is_unlikely_to_have(self, id).await => {
+                        question.answer = InArchive::Unlikely;
+                    }
                     Err(error) => {
                         tracing::warn!(%id, %error, "cannot look for a match in the archive")
                     }

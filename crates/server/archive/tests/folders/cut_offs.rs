@@ -173,3 +173,18 @@ async fn nothing_expires_before_a_cut_off_that_it_outranks() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_match_is_unlikely_to_be_archived_only_if_the_silent_hosts_cannot_have_every_copy() {
+    in_a_cell(async |cell| {
+        let host = cell.host(0);
+        *cell.silent.lock().unwrap() = [1, 2].into();
+        assert!(!host.archive().is_unlikely_to_have(&host, ID).await);
+        *cell.silent.lock().unwrap() = [2].into();
+        assert!(host.archive().is_unlikely_to_have(&host, ID).await);
+        let (status, replay) = version(5);
+        host.archive().add_match(&host, status, Some(replay)).await.unwrap();
+        assert!(!host.archive().is_unlikely_to_have(&host, ID).await);
+    })
+    .await;
+}
