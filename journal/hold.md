@@ -20,7 +20,7 @@ then closes no turn until one of these is true.
 | A seat or an edge has had more turns than the log, or other turns | It is cut off |
 | Every seat in play that is not done has attached | It plays on |
 | 30 s have passed since a seat *confirmed* the log, by coming at its end or up to 3 s before | It plays on |
-| 30 s have passed, and its players may rightly all have gone | It plays on |
+| Ten minutes have passed, and its players may rightly all have gone. [At first that was 30 s](bugs/a-hold-gave-its-players-half-a-minute.md) | It plays on |
 | Ten minutes have passed | It is cut off |
 
 A held room also asks the archive, since nobody returns to a match that has ended. It waits for the answer unless a seat has confirmed it.
@@ -56,7 +56,7 @@ turns may have gone to a segment by the time that a player returns.
 
 **That claims could live in the leader's memory.** A held room serves its log, as in a pause. A player who restarted from the seed
 is soon at its end, and would confirm it to the next leader. So the claims are logged, and only a seat's first can confirm.
-The timers are not logged: a change of leader only puts a verdict off.
+So is [the time that has passed](bugs/a-new-leader-began-a-hold-again.md).
 
 **That a room should be cut off at the first claim that is ahead.** The cut-off then names one seat, whether four others would have agreed
 with it or not. The room now listens for 2 s more, so that a league can tell a loss from a lie.
@@ -71,6 +71,17 @@ That call is now answered one entry later, and a held match whose ending is in d
 **That a hold need think only of the rooms in its log.** The simulator found that a match which was created after the backups got "no such match". Its id
 has the mark of the time before the hold, so the leader now asks the archive, and then says that it was cut off with no turns. That lasts two hours, because
 later the same id could be of a replay that was deleted. A retried create of such a match is held, since its players may have had its turns.
+
+## What the later rules cost
+
+Seeds 0 to 119 of each mix, on a02fbb64 and after the longer waits, late claims and the wait for format 2. No seed waited longer than P8 allows.
+
+| Mix | Holds | Matches resumed after a cut-off | Runs with backups that nobody noticed |
+|---|---|---|---|
+| `plain,backups` | 661, 649 | 77, 72 | 0, 0 |
+| `plain,backups,officials` | 632, 644 | 63, 63 | 0, 0 |
+| `plain,backups,drop-in` | 632, 633 | 66, 67 | 1, 0 |
+| `upgrade,backups` | 697, 937 | 69, 65 | 10, 6 |
 
 ## What is left
 

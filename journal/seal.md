@@ -30,7 +30,7 @@ leader's unsaved turn 30 was served, though the players had got another turn 30.
    the host withdraws the loss, so a mistyped id costs nothing.
 4. A survey that no majority vouches for calls for a hold, in a new term. Answers and votes carry that term.
 
-A sealed key group is replaced and not copied: the keys that get retried are the newest, which the survivor may lack anyway.
+A sealed key group is replaced, and [hands its keys on](bugs/a-seal-forgot-keys-that-a-disk-had.md).
 
 The price is that a group which had in fact lost nothing is cut off too, if its hosts cannot show that. It used to go on with every turn.
 
