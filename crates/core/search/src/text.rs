@@ -86,7 +86,11 @@ impl Text {
     }
 
     pub fn is_in(&self, text: &str) -> bool {
-        self.is_empty() || fold(text).contains(&self.0)
+        self.is_empty() || self.is_in_folded(&fold(text))
+    }
+
+    pub fn is_in_folded(&self, folded: &str) -> bool {
+        folded.contains(&self.0)
     }
 
     pub(crate) fn is_hexadecimal(&self) -> bool {

@@ -3,7 +3,7 @@
 
 use crate::census::Census;
 use crate::jobs::Jobs;
-use crate::listings::Listings;
+use crate::listings::{Listings, Survey};
 use crate::log_thread::Order;
 use crate::mailbox::{Caller, DiskError, Message};
 use crate::stats::Board;
@@ -39,6 +39,9 @@ const COUNT_GROUPS_EVERY: Duration = Duration::from_secs(1);
 /// The most messages from other threads that are taken in one iteration. A flood of calls is taken
 /// in slices, so that turns still close on time.
 const MESSAGES_PER_ITERATION: usize = 64;
+
+/// No further step of a listing, a search or another survey is begun after this much of an iteration.
+const SURVEY_SLICE: Duration = Duration::from_millis(1);
 
 const _: () = assert!(ironfield_core_host::PEER_FRAME_MAX <= ironfield_server_net::PEER_FRAME_MAX);
 
@@ -84,7 +87,7 @@ pub struct Driver {
     callers: FxHashMap<CallId, Caller>,
     calls_made: u64,
     listings: Listings,
-    /// The processor time that listings and overviews have taken.
+    /// The processor time that surveys have taken.
     time_on_surveys: Duration,
     /// How many hosts had checked the disk when that was last reported, and whether it was old.
     disk_checks: (usize, bool),
@@ -323,25 +326,44 @@ impl Driver {
             };
             self.core.handle(now, input);
         }
-        if let Some((call, caller)) = self.listings.pop() {
-            self.take_call(now, call, caller);
+        if !self.listings.is_empty() {
+            self.take_surveys(now);
         }
         ControlFlow::Continue(())
     }
 
+    /// Works on surveys until their slice is over, or until a listing or a search has its answer.
+    fn take_surveys(&mut self, now: Time) {
+        let began = clock::thread_processor_time();
+        while clock::thread_processor_time() - began < SURVEY_SLICE
+            && let Some((survey, caller)) = self.listings.pop()
+        {
+            let mut steps = match survey {
+                Survey::Begun(steps) => steps,
+                Survey::Asked(call) => {
+                    let Some(steps) = self.core.scan(&call) else {
+                        self.take_call(now, *call, caller);
+                        continue;
+                    };
+                    Box::new(steps)
+                }
+            };
+            if let Some(reply) = steps(&mut self.core) {
+                caller.reply.send(Ok(reply)).ok();
+                break;
+            }
+            self.listings.go_on_later(steps, caller);
+        }
+        self.time_on_surveys += clock::thread_processor_time() - began;
+    }
+
     fn take_call(&mut self, now: Time, call: Call, caller: Caller) {
-        let is_survey = matches!(call, Call::List { .. } | Call::Overview);
-        let only_reads = is_survey || matches!(call, Call::Inspect(_) | Call::Recording(_));
-        if only_reads && caller.reply.is_closed() {
+        if matches!(call, Call::Inspect(_) | Call::Recording(_)) && caller.reply.is_closed() {
             return;
         }
         self.calls_made += 1;
         self.callers.insert(CallId(self.calls_made), caller);
-        let began = is_survey.then(clock::thread_processor_time);
         self.core.handle(now, Input::Call(CallId(self.calls_made), call));
-        if let Some(began) = began {
-            self.time_on_surveys += clock::thread_processor_time() - began;
-        }
     }
 
     fn perform(&mut self, effect: Effect) {

@@ -119,7 +119,7 @@ impl Handle {
         self.board.is_admitted()
     }
 
-    /// The processor time that the replica thread has used, other than for listings and overviews.
+    /// The processor time that the replica thread has used, other than for listings, searches and other surveys.
     pub fn processor_time(&self) -> std::time::Duration {
         self.board.processor_time()
     }

@@ -1,33 +1,56 @@
-//! The listings that wait for the replica thread.
+//! The listings, searches and other surveys that wait for the replica thread.
 //!
-//! Each takes it milliseconds, so it does one in each iteration, and turns and other calls go between
-//! them. They wait here and not with their callers, whose thread has a low priority and may not run
-//! for a long time.
+//! They get a slice of each iteration, and turns and other calls go between the slices. They take their steps in
+//! turn, so a long one holds up no other. They wait here and not with their callers, whose thread has a low
+//! priority and may not run for a long time.
 
 use crate::mailbox::Caller;
-use ironfield_core_host::Call;
+use ironfield_core_host::{Call, Host, Reply};
 use std::collections::VecDeque;
 
+/// Takes the next step of a [`Host::scan`].
+pub type Steps = Box<dyn FnMut(&mut Host) -> Option<Reply> + Send>;
+
+pub enum Survey {
+    Asked(Box<Call>),
+    Begun(Steps),
+}
+
 #[derive(Default)]
-pub struct Listings(VecDeque<(Call, Caller)>);
+pub struct Listings {
+    scans: VecDeque<(Survey, Caller)>,
+    /// Those that take one step. They have every other turn, since `health` cannot wait for a crowd of scans.
+    reads: VecDeque<(Survey, Caller)>,
+    is_scans_turn: bool,
+}
 
 impl Listings {
-    /// Keeps a call if it is a listing, and otherwise gives it back.
+    /// Keeps a call if it is a survey, and otherwise gives it back.
     pub fn set_aside(&mut self, call: Call, caller: Caller) -> Option<(Call, Caller)> {
-        if !matches!(call, Call::List { .. }) {
-            return Some((call, caller));
-        }
-        self.0.push_back((call, caller));
+        let queue = match call {
+            Call::List { .. } | Call::Search(..) => &mut self.scans,
+            Call::Overview | Call::Timeline(..) => &mut self.reads,
+            _ => return Some((call, caller)),
+        };
+        queue.push_back((Survey::Asked(Box::new(call)), caller));
         None
     }
 
-    /// Returns the oldest whose caller is still waiting.
-    pub fn pop(&mut self) -> Option<(Call, Caller)> {
-        std::iter::from_fn(|| self.0.pop_front()).find(|(_, caller)| !caller.reply.is_closed())
+    pub fn go_on_later(&mut self, steps: Steps, caller: Caller) {
+        self.scans.push_back((Survey::Begun(steps), caller));
+    }
+
+    /// Returns the next whose caller is still waiting.
+    pub fn pop(&mut self) -> Option<(Survey, Caller)> {
+        let mut queues = [&mut self.reads, &mut self.scans];
+        queues.rotate_left(self.is_scans_turn.into());
+        self.is_scans_turn ^= true;
+        let mut all = queues.into_iter().flat_map(|it| std::iter::from_fn(|| it.pop_front()));
+        all.find(|(_, caller)| !caller.reply.is_closed())
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.scans.is_empty() && self.reads.is_empty()
     }
 }
 
@@ -42,6 +65,6 @@ fn listings_whose_callers_have_gone_hold_up_no_other_call() {
     assert!((0..400).all(|_| !ask(list(1000)).0));
     assert!(ask(Call::Place).0);
     let _still_waiting = ask(list(1));
-    assert!(matches!(listings.pop(), Some((Call::List { limit: 1, .. }, _))));
+    assert!(matches!(listings.pop(), Some((Survey::Asked(call), _)) if *call == list(1)));
     assert!(listings.is_empty());
 }

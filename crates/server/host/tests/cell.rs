@@ -1,12 +1,14 @@
 //! Hosts in one process, driven through their handles alone.
 
 use ironfield_core_host::{Call, Health, Reply};
+use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::registration::Registration;
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
 use ironfield_protocol::{CellId, Identity, MatchSpec, NodeId, NodeInfo};
 use ironfield_server_host::{ArchiveJob, Config, Handle, Tuning};
 use ironfield_server_membership::gossip::{Gossip, GossipReply, LocalNode};
 use ironfield_server_membership::{Load, Membership, Status};
-use ironfield_server_net::Faults;
+use ironfield_server_net::{Faults, clock};
 use ironfield_server_storage::Blob;
 use std::iter::repeat_n;
 use std::path::Path;
@@ -197,7 +199,10 @@ impl<F: FnMut()> Drop for OnDone<F> {
 /// for. Returns their indices, in the order in which the host was done with them.
 fn order_of_service(calls: impl Iterator<Item = (Call, bool)>) -> Vec<usize> {
     let root = tempfile::tempdir().unwrap();
-    let host = start(root.path(), 1, &[]);
+    order_of_service_at(&start(root.path(), 1, &[]), calls)
+}
+
+fn order_of_service_at(host: &Running, calls: impl Iterator<Item = (Call, bool)>) -> Vec<usize> {
     let cx = &mut std::task::Context::from_waker(std::task::Waker::noop());
     let (gate, (done, order)) = (Arc::new(Barrier::new(2)), mpsc::channel());
     let its_gate = gate.clone();
@@ -236,4 +241,70 @@ fn a_call_overtakes_the_listings_that_wait_at_the_host() {
     let order = order_of_service(repeat_n((listing(), true), 400).chain([(Call::Place, true)]));
     let ahead = order.iter().position(|&it| it == 400).unwrap();
     assert!(ahead <= 400 / 64 + 1, "it waited for {ahead} listings");
+}
+
+#[test]
+fn a_call_overtakes_the_overviews_that_wait_at_the_host() {
+    let order = order_of_service(repeat_n((Call::Overview, true), 30).chain([(Call::Place, true)]));
+    assert_eq!(order[0], 30);
+}
+
+/// A cell whose first host leads matches with 2,000 players' ids that are slow to fold.
+fn cell_with_costly_names(root: &Path) -> [Running; 3] {
+    let one = start(root, 1, &[]);
+    let two = start(root, 2, &[&one]);
+    let three = start(root, 3, &[&one, &two]);
+    for _ in 0..8 {
+        let Reply::Id(id) = one.call(Call::Allocate) else { panic!("not an id") };
+        let players = (0..250).map(|seat| format!("{}{seat}", "\u{fdfa}".repeat(19))).collect();
+        one.call(Call::Create {
+            id,
+            spec: MatchSpec { start_timeout_s: 3600, ..MatchSpec::with_seats(250) },
+            label: String::new(),
+            recorded: false,
+            registration: Registration { players, ..Registration::default() },
+        });
+    }
+    [one, two, three]
+}
+
+/// A search and a listing, each of which must look at every name.
+fn calls_for_nobody() -> [Call; 2] {
+    let mut search = Call::Search(Needs::met_by(Format::NEWEST).unwrap(), Box::default(), 50);
+    let Call::Search(_, filter, _) = &mut search else { unreachable!() };
+    (_, filter.player) = Format::NEWEST.read_tagged(&Format::NEWEST.tagged(&"nobody")).unwrap();
+    [search, Call::List { after: None, search: "nobody".into(), phase: None, limit: 50 }]
+}
+
+#[test]
+fn a_long_search_gives_way_to_other_work() {
+    let root = tempfile::tempdir().unwrap();
+    let [host, ..] = &cell_with_costly_names(root.path());
+    for long in calls_for_nobody() {
+        assert_eq!(
+            order_of_service_at(host, [(long, true), (listing(), true)].into_iter()),
+            [1, 0]
+        );
+    }
+}
+
+#[test]
+fn searches_do_not_count_as_the_cost_of_live_matches() {
+    let root = tempfile::tempdir().unwrap();
+    let [host, ..] = &cell_with_costly_names(root.path());
+    // The replica thread's whole time, and the part that admission goes by.
+    let times = || {
+        let (sender, whole) = mpsc::channel();
+        let note = OnDone(move || sender.send(clock::thread_processor_time()).unwrap());
+        block_on(host.handle.call_holding(Call::Place, note)).ok();
+        (whole.recv().unwrap(), host.handle.processor_time())
+    };
+    for call in calls_for_nobody() {
+        let before = times();
+        while times().0 - before.0 < Duration::from_secs(1) {
+            host.call(call.clone());
+        }
+        let counted = times().1.saturating_sub(before.1);
+        assert!(counted < (times().0 - before.0) / 2, "{counted:?} was counted");
+    }
 }

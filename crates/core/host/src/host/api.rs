@@ -34,11 +34,8 @@ impl Host {
                 }),
                 false => return self.call_group(room.group(), id, call),
             },
-            Call::List { after, search, phase, limit } => {
-                Ok(Reply::Matches(self.list(after, &search, phase, limit)))
-            }
-            Call::Search(needs, filter, limit) => {
-                Ok(Reply::Found(needs, self.search(&filter, limit), self.listing(Vec::new())))
+            Call::List { .. } | Call::Search(..) => {
+                self.scan_whole(&call).ok_or(Refusal::Unavailable)
             }
             Call::MaySave(_) => cx.require_saves().map(|_| Reply::Done),
             Call::Timeline(needs, room) => self.copy_timeline(needs, room),

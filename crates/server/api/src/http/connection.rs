@@ -165,6 +165,11 @@ impl Caller {
         held.is_some()
     }
 
+    /// The key in whose share it is kept.
+    pub(super) fn keeper(&self) -> Option<KeyName> {
+        self.slot.lock().unwrap().as_ref().map(|(key, _)| *key)
+    }
+
     pub(super) fn is_kept(&self) -> bool {
         self.is_peer() || self.slot.lock().unwrap().is_some()
     }
@@ -254,9 +259,9 @@ async fn serve_http(
     socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     router: Router,
     caller: Arc<Caller>,
-    node: &Node,
+    node: &Arc<Node>,
 ) -> io::Result<()> {
-    let mut builder = auto::Builder::new(Streams::of(caller.clone()));
+    let mut builder = auto::Builder::new(Streams::of(node.clone(), caller.clone()));
     builder
         .http1()
         .timer(TokioTimer::new())

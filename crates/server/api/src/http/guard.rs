@@ -5,6 +5,7 @@ use super::connection::Caller;
 use super::key_shares::{KeyShares, Resource, Slot};
 use super::pace::Pace;
 use super::readiness::Readiness;
+use super::unsent::Unsent;
 use crate::envelope::SERVED_KEY;
 use crate::{Error, Result};
 use axum::Extension;
@@ -31,6 +32,7 @@ pub struct Limits {
     pub(super) shares: KeyShares,
     pub(super) readiness: Readiness,
     pub(super) broadcasts: Arc<Pace>,
+    unsent_files: Unsent,
 }
 
 impl Limits {
@@ -110,6 +112,16 @@ pub async fn require_peer(
     }
     caller.until_connected(&node.faults).await;
     crate::envelope::receive(&node, request, next).await
+}
+
+/// Withholds a broadcast's file while viewers have left too many unread. A refusal counts for nothing, so
+/// a caller with no ticket cannot bring that about.
+pub async fn limit_unsent_files(State(node): Shared, response: Response) -> Result<Response> {
+    if !response.status().is_success() {
+        return Ok(response);
+    }
+    let unsent = node.limits.unsent_files.clone();
+    unsent.ensure_room().map(|()| unsent.charge(response))
 }
 
 /// Records the metrics of a request.

@@ -2,10 +2,12 @@
 //! that has leaked, or a dashboard that has gone wrong, cannot shut a matchmaker out.
 
 use super::pace::Pace;
+use super::unsent::Unsent;
 use crate::{Error, Result};
 use ironfield_server_net::keys::KeyName;
 use ironfield_server_net::{Descriptors, Share, Shares};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -17,6 +19,8 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 #[derive(Clone, Copy)]
 pub enum Resource {
     Connection,
+    /// An open stream of HTTP/2, beyond the few that every connection may have.
+    Stream,
     Request,
     /// A call that is waiting at this host's core, for a request that came in at any node.
     CoreCall,
@@ -35,10 +39,11 @@ pub enum Resource {
 }
 
 impl Resource {
-    const ALL: [Resource; 10] = {
+    const ALL: [Resource; 11] = {
         use Resource::*;
         [
             Connection,
+            Stream,
             Request,
             CoreCall,
             ForwardedCall,
@@ -56,6 +61,7 @@ impl Resource {
             // Half of the connections are for callers that have shown no key. A key of each scope
             // takes an eighth, which leaves an eighth for other nodes.
             Resource::Connection => Descriptors::shares().api / 8,
+            Resource::Stream => 4096,
             Resource::Request => 512,
             // A core takes 2,048 in all.
             Resource::CoreCall => 512,
@@ -77,6 +83,15 @@ struct Allowance {
     slots: [Arc<Semaphore>; Resource::ALL.len()],
     requests: Pace,
     reading: Arc<Pace>,
+    unsent_bytes: AtomicUsize,
+}
+
+struct UnsentBytes(Share<KeyName, Allowance>);
+
+impl AsRef<AtomicUsize> for UnsentBytes {
+    fn as_ref(&self) -> &AtomicUsize {
+        &self.0.unsent_bytes
+    }
 }
 
 impl Default for Allowance {
@@ -85,6 +100,7 @@ impl Default for Allowance {
             slots: Resource::ALL.map(|it| Arc::new(Semaphore::new(it.max_for_one_key()))),
             requests: Pace::default(),
             reading: Arc::default(),
+            unsent_bytes: 0.into(),
         }
     }
 }
@@ -107,6 +123,10 @@ impl KeyShares {
     /// The pace at which the key's connections are read.
     pub fn reading_pace(&self, key: KeyName) -> Arc<Pace> {
         self.0.of(key).reading.clone()
+    }
+
+    pub fn unsent(&self, key: KeyName) -> Unsent {
+        Unsent::counted_in(UnsentBytes(self.0.of(key)))
     }
 
     /// Takes a slot if the key has one free.

@@ -16,6 +16,7 @@ mod scopes;
 mod streams;
 mod tls;
 mod unkept;
+mod unsent;
 
 pub use audit::{AUDIT_TARGET, Audit, AuditWriter};
 pub use connection::serve;
@@ -38,7 +39,7 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::{StatusCode, header};
-use axum::middleware::{from_fn, from_fn_with_state};
+use axum::middleware::{from_fn, from_fn_with_state, map_response_with_state};
 use axum::routing::{get, post};
 use bytes::Bytes;
 use ironfield_protocol::api::NodeState;
@@ -62,11 +63,13 @@ fn router(node: Arc<Node>) -> Router {
     let internal = internal()
         .layer(DefaultBodyLimit::max(RPC_BYTES_MAX))
         .route_layer(from_fn_with_state(node.clone(), guard::require_peer));
+    let broadcasts = get(broadcast::file)
+        .route_layer(map_response_with_state(node.clone(), guard::limit_unsent_files));
     Router::new()
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))
         .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
-        .route(public::BROADCAST_FILE, get(broadcast::file))
+        .route(public::BROADCAST_FILE, broadcasts)
         .merge(keyed)
         .merge(internal)
         .with_state(node)

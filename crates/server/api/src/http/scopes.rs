@@ -45,13 +45,21 @@ async fn admit(
     next: Next,
 ) -> Response {
     let (line, shares) = (Line::of(&request, key, caller.ip), &node.limits.shares);
+    let (unsent, only_reads) = (shares.unsent(key), request.method().is_safe());
     let refusal = if key.scope < needed {
         forbidden(key, needed)
+    } else if let Err(no_room) = unsent.ensure_room() {
+        no_room.into_response()
     } else if let Some(_slot) = shares.try_take(key, Resource::Request) {
         let work = node.limits.serve(key, next.run(request));
-        return match line {
+        let response = match line {
             Some(line) => node.audit.carry_out(line, work).await.into_response(),
             None => work.await,
+        };
+        // Many requests may have begun while there was room. An order that was carried out must say so.
+        return match unsent.ensure_room() {
+            Err(no_room) if only_reads => no_room.into_response(),
+            _ => unsent.charge(response),
         };
     } else {
         Error::overloaded("this key has too many requests in hand at this node").into_response()

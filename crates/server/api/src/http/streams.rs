@@ -4,41 +4,73 @@
 //! its turn, a node would hold the requests of every connection at once, before it had looked at
 //! any key. So a request is run at once as far as it goes, which is all the way for one that is
 //! refused, and a connection that is not kept may have only a few that wait.
+//!
+//! A caller can also stall one answer while its socket is well, by giving that stream no window. Such a
+//! stream is reset.
 
 use super::connection::Caller;
+use super::download::STALL_TIMEOUT;
+use super::key_shares::Resource;
+use crate::Node;
 use futures_util::FutureExt;
 use hyper::rt::Executor;
+use std::cell::Cell;
 use std::sync::Arc;
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
 
-/// The most requests that may be waiting on a connection that is not kept. Further ones are reset
-/// unread.
-const UNKEPT_WAITING_MAX: usize = 64;
+/// The requests that may be waiting on any connection. Further ones need a slot of the key that keeps
+/// it, or are reset unread.
+const OWN_PLACES: usize = 64;
+
+tokio::task_local! {
+    /// Since when this stream's answer has had a chunk ready that its reader has not made room for.
+    static WAITING_SINCE: Cell<Option<Instant>>;
+}
+
+/// Starts or stops the present stream's timer. HTTP/1 has none, since there the socket itself stalls.
+pub fn note_waiting_for_reader(is_waiting: bool) {
+    WAITING_SINCE.try_with(|since| since.set(is_waiting.then(Instant::now))).ok();
+}
+
+async fn until_stalled() {
+    let waited = || WAITING_SINCE.with(Cell::get).map(|since| since.elapsed()).unwrap_or_default();
+    while let Some(left) = STALL_TIMEOUT.checked_sub(waited()) {
+        sleep(left).await;
+    }
+}
 
 #[derive(Clone)]
 pub struct Streams {
+    node: Arc<Node>,
     caller: Arc<Caller>,
     places: Arc<Semaphore>,
 }
 
 impl Streams {
-    pub fn of(caller: Arc<Caller>) -> Streams {
-        Streams { caller, places: Arc::new(Semaphore::new(UNKEPT_WAITING_MAX)) }
+    pub fn of(node: Arc<Node>, caller: Arc<Caller>) -> Streams {
+        Streams { node, caller, places: Arc::new(Semaphore::new(OWN_PLACES)) }
     }
 }
 
 impl<F: Future<Output = ()> + Send + 'static> Executor<F> for Streams {
     fn execute(&self, request: F) {
         let place = self.places.clone().try_acquire_owned();
-        if place.is_err() && !self.caller.is_kept() {
+        let key = self.caller.keeper().filter(|_| place.is_err());
+        let slot = key.and_then(|key| self.node.limits.shares.try_take(key, Resource::Stream));
+        if place.is_err() && slot.is_none() && !self.caller.is_peer() {
             return;
         }
-        let mut request = Box::pin(request);
+        let mut request = Box::pin(WAITING_SINCE.scope(Cell::default(), async move {
+            let _held = (place, slot);
+            tokio::select! {
+                biased;
+                () = request => {}
+                () = until_stalled() => {}
+            }
+        }));
         if (&mut request).now_or_never().is_none() {
-            tokio::spawn(async move {
-                let _place = place;
-                request.await
-            });
+            tokio::spawn(request);
         }
     }
 }

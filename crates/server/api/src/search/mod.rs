@@ -23,6 +23,9 @@ use tokio::time::{Instant, timeout_at};
 
 const CALLS_AT_ONCE: usize = 64;
 
+/// The most seats in one page, apart from those of its last match.
+const PAGE_SEATS_MAX: usize = 8000;
+
 /// After this long, a page that is short stays so.
 const FILL_TIME: Duration = Duration::from_secs(2);
 
@@ -36,6 +39,12 @@ pub struct SearchPage {
     next: Option<String>,
     /// The cells of which some matches may be missing.
     incomplete_cells: BTreeSet<CellId>,
+}
+
+impl SearchPage {
+    fn has_too_many_seats(&self) -> bool {
+        self.matches.iter().map(|it| usize::from(it.spec.seats)).sum::<usize>() >= PAGE_SEATS_MAX
+    }
 }
 
 impl Node {
@@ -52,10 +61,9 @@ impl Node {
         loop {
             let search = Search { filter: filter.clone(), limit: limit - page.matches.len() };
             let found = self.find_keys(&cells, search, deadline, &mut page).await?;
-            filter.newest = found.next;
-            self.add_statuses(found, deadline, &mut page).await;
-            if filter.newest.is_none() || page.matches.len() == limit || began.elapsed() > FILL_TIME
-            {
+            filter.newest = self.add_statuses(found, deadline, &mut page).await;
+            let is_full = page.matches.len() == limit || page.has_too_many_seats();
+            if filter.newest.is_none() || is_full || began.elapsed() > FILL_TIME {
                 return Ok(SearchPage { next: filter.newest.map(query::cursor_at), ..page });
             }
         }
@@ -85,7 +93,13 @@ impl Node {
         Ok(found)
     }
 
-    async fn add_statuses(&self, found: Findings, deadline: Instant, page: &mut SearchPage) {
+    /// Returns the greatest key that is left for later.
+    async fn add_statuses(
+        &self,
+        found: Findings,
+        deadline: Instant,
+        page: &mut SearchPage,
+    ) -> Option<Key> {
         let fetch = |(key, version): (Key, Version)| async move {
             let cell = self.cell_to_read(key.id);
             let status = match version {
@@ -97,6 +111,9 @@ impl Node {
         let mut statuses =
             stream::iter(found.hits.into_iter().rev()).map(fetch).buffered(CALLS_AT_ONCE);
         while let Some((cell, key, version, status)) = statuses.next().await {
+            if page.has_too_many_seats() {
+                return Some(key);
+            }
             match status {
                 // Its result has turned up, and has a place of its own.
                 Ok(status) if matches!(version, Version::CutOff(_)) && Key::of(&status) != key => {}
@@ -106,6 +123,7 @@ impl Node {
                 Err(_) => page.incomplete_cells.extend([cell]),
             }
         }
+        found.next
     }
 }
 

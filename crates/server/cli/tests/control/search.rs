@@ -288,3 +288,15 @@ fn a_match_that_was_archived_long_after_its_end_is_found_for_as_long_as_it_is_ke
     lab.await_members(2, 3);
     assert_eq!(labels(&lab.api(2), "player=p7"), ["old-7"]);
 }
+
+#[test]
+fn a_page_of_large_matches_is_short_and_the_next_has_the_rest() {
+    let lab = Lab::new(false).with_cell("");
+    let (api, spec) = (lab.api(1), json!({ "seats": 250, "turn_hz": 1, "start_timeout_s": 3600 }));
+    let made = Vec::from_iter((10..45).map(|number| number.to_string()));
+    made.iter().for_each(|label| _ = api.create(label, json!({ "spec": spec, "label": label })));
+    let mut found = labels(&api, "limit=200");
+    found.sort();
+    assert_eq!(found, made);
+    assert!(api.call("GET /v1/search?limit=200").json::<Page>().matches.len() <= 32);
+}

@@ -165,3 +165,29 @@ fn a_crowd_of_listings_does_not_queue_for_a_host_that_is_known_to_be_down() {
     lab.signal(3, libc::SIGSTOP);
     time_for_many(&lab, &[1], "/v1/matches", 512);
 }
+
+#[test]
+fn answers_that_a_key_does_not_take_use_up_only_its_own_share_and_are_cut_off() {
+    let lab = Lab::new(false).with_cell("");
+    let (greedy, operator) = (client(&lab, Scope::ReadOnly), lab.api(1));
+    // Each of these bytes takes two in JSON.
+    let players = Vec::from_iter((0..250).map(|seat| format!("{}{seat}", "\"".repeat(60))));
+    let spec = json!({ "seats": 250, "turn_hz": 1, "start_timeout_s": 3600 });
+    for key in 0..16 {
+        operator.create(&key.to_string(), json!({ "spec": spec, "players": players }));
+    }
+    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build().unwrap();
+    let _in_runtime = runtime.enter();
+    let http = ironfield_server_api::Client::builder(Some(&lab.keys.trust()));
+    let http = http.http2_prior_knowledge().http2_initial_stream_window_size(1).build().unwrap();
+    let ask = |_| http.get(lab.url(1) + "/v1/matches").bearer_auth(&greedy.key).send();
+    let mut unread: Vec<reqwest::Response> = Vec::new();
+    while unread.iter().all(|it| it.status() == 200) {
+        let bytes: u64 = unread.iter().map(|it| it.content_length().unwrap()).sum();
+        assert!(bytes < 256 << 20, "the node holds {bytes} bytes for one key");
+        unread
+            .extend(runtime.block_on(futures_util::future::try_join_all((0..8).map(ask))).unwrap());
+    }
+    operator.call("GET /v1/matches").bytes();
+    until("they are cut off", || (greedy.call("GET /v1/matches").status == 200).then_some(()));
+}
