@@ -6,7 +6,7 @@ use crate::group::command::Slot;
 use crate::group::state::{Hosted, State};
 use crate::leader::state::{Leader, Leading};
 use crate::leader::subscribers::Place;
-use crate::timeline::data::{Deposed, Standstill};
+use crate::timeline::data::Standstill;
 use crate::timeline::note::{Note, SeatStall, StartSecond, Wait};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{SeatPing, ServerMessage, Stall};
@@ -38,25 +38,19 @@ fn lag_turns(hosted: &Hosted, seat: Seat, place: &Place) -> u16 {
 }
 
 impl Leader {
-    /// Notes the stalls that this leader has not seen the end of, or not for certain.
+    /// Notes the stalls that this leader has not seen the end of.
     pub fn note_open_stalls(&self, state: &State, cx: &mut Context) {
-        let note = |cx: &mut Context, hosted: &Hosted, since_ms, turn, sent_ms| {
-            let turn_hz = hosted.room.spec().turn_hz;
-            let deposed = Some(Deposed { term: self.term, sent_ms });
-            let standstill = Standstill::new(since_ms, turn, turn_hz, deposed);
-            cx.timelines.note_deposed(hosted.id, standstill);
-        };
-        for &(_, id, unconfirmed) in &self.unconfirmed_notes {
-            if let (Note::RoomStalled(wait), Ok((_, hosted))) = (unconfirmed, state.find(id)) {
-                note(cx, hosted, wait.from_ms, wait.turn, Some(wait.until_ms));
-            }
-        }
+        // A follower may have relayed the turns until then.
+        let Some(&(_, last_close)) = self.unsaved.back() else { return };
         for led in self.rooms.iter().flatten() {
             if is_stall(cx.now - led.saved_at, led.period, false)
                 && let Ok((_, hosted)) = state.find(led.id)
                 && hosted.expects_turns()
             {
-                note(cx, hosted, cx.unix_ms_at(led.saved_at), hosted.room.turns(), None);
+                let (since_ms, turn_hz) = (cx.unix_ms_at(last_close), hosted.room.spec().turn_hz);
+                let standstill =
+                    Standstill::new(since_ms, hosted.room.turns(), turn_hz, Some(self.term));
+                cx.timelines.note_deposed(hosted.id, standstill);
             }
         }
     }

@@ -57,31 +57,19 @@ pub(crate) struct Standstill {
     since_ms: u64,
     /// The least and the most turns that the match then had, counting those that were not known to be saved.
     turns: (TurnNumber, TurnNumber),
+    /// The term in which the replica led, if it was deposed while the match waited. It closed no turn after `since_ms`.
+    /// Its successor may have been frozen, and then takes the turns that it reads as it wakes for new.
     #[serde(default, with = "OptionalSince::<3>")]
-    deposed: Option<Deposed>,
-}
-
-/// What a leader adds to a standstill as it is deposed. Its successor may have been frozen, and then takes the turns
-/// that it reads as it wakes for new.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Deposed {
-    pub term: u64,
-    /// When it sent the turn, if it did.
-    pub sent_ms: Option<u64>,
+    led_in: Option<u64>,
 }
 
 impl Standstill {
     /// How many turns may be unsaved, beside those of half a second.
     const TURNS_SPARE: TurnNumber = 2;
 
-    pub(crate) fn new(
-        since_ms: u64,
-        turn: TurnNumber,
-        turn_hz: u8,
-        deposed: Option<Deposed>,
-    ) -> Self {
+    pub(crate) fn new(since_ms: u64, turn: TurnNumber, turn_hz: u8, led_in: Option<u64>) -> Self {
         let most = turn + TurnNumber::from(turn_hz / 2) + Self::TURNS_SPARE;
-        Standstill { since_ms, turns: (turn, most), deposed }
+        Standstill { since_ms, turns: (turn, most), led_in }
     }
 
     /// The longest period that the match can have, by how many of its turns may be unsaved.
@@ -93,20 +81,18 @@ impl Standstill {
     /// The stall that this was, if one of these leaders ended it. A replica that was only cut off has seen a
     /// standstill too, but its match has gone on, and so no leader began at that turn so much later.
     fn stall(&self, leaders: &[Leadership]) -> Option<Wait> {
-        let (Standstill { since_ms, turns: (least, most), deposed }, period_ms) =
-            (*self, self.period_ms());
-        let successor = deposed.and_then(|old| leaders.iter().find(|it| it.term > old.term));
-        let sent_ms = deposed.and_then(|old| old.sent_ms).unwrap_or(u64::MAX);
-        leaders.iter().find_map(|it| {
-            let turn = it.turn.filter(|turn| (least..=most).contains(turn))?;
-            // The turns before that one may have been saved after all, and been up to a period late.
-            let from_ms = since_ms + period_ms * u64::from(turn - least + 1);
-            let rest = Wait { from_ms, until_ms: it.at_ms.min(sent_ms), turn };
-            let [len, period] = [rest.len_ms(), period_ms].map(Duration::from_millis);
-            if len >= STANDS_STILL_AFTER {
-                return Some(Wait { from_ms: since_ms, ..rest });
-            }
-            (successor == Some(it) && is_stall(len, period, false)).then_some(rest)
+        let Standstill { since_ms, turns: (least, most), led_in } = *self;
+        let period = Duration::from_millis(self.period_ms());
+        leaders.iter().find_map(|next| {
+            let turn = next.turn.filter(|turn| (least..=most).contains(turn))?;
+            let wait = Wait { from_ms: since_ms, until_ms: next.at_ms, turn };
+            let len = Duration::from_millis(wait.len_ms());
+            let is_certain = match led_in {
+                Some(term) => next.term == term + 1 && is_stall(len, period, false),
+                // The turns before that one may have been closed since.
+                None => len >= STANDS_STILL_AFTER + period * (turn - least),
+            };
+            is_certain.then_some(wait)
         })
     }
 }
@@ -202,7 +188,6 @@ impl Timeline {
         stalls
             .chain(other.leaders.into_iter().map(Note::Led))
             .for_each(|it| counts += self.apply(it));
-        // These come last, so that none is ended by a later leader than the other copy knows of.
         other.standstills.into_iter().for_each(|it| self.add_standstill(it));
         counts += self.end_standstills();
         counts
