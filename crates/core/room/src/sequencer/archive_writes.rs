@@ -3,7 +3,8 @@
 use super::{RoomEffect, Sequencer};
 use crate::Room;
 use crate::record::Note;
-use ironfield_protocol::api::Phase;
+use crate::snapshot_vote::interval;
+use ironfield_protocol::api::{ArchivedSnapshot, Phase};
 use ironfield_protocol::client::{SnapshotClaim, SnapshotHeader};
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::StoredSnapshot;
@@ -104,7 +105,15 @@ impl Sequencer {
     ) -> Poll<Option<TurnNumber>> {
         let (votes, saves) = (&room.state.snapshot_votes, &room.state.saves);
         let is_voting = votes.iter().any(|vote| vote.turn < before && !vote.is_closed());
-        let newest = room.winners(before).next().map(|it| it.claim);
+        // A request can outlast its vote while the archive is down. A later snapshot then takes that one's place.
+        let is_near =
+            |it: &ArchivedSnapshot| before.saturating_sub(it.claim.turn) <= interval(&self.spec);
+        let is_overtaken = votes.iter().next().is_some_and(|oldest| oldest.turn >= before)
+            && !room.archived_snapshots().iter().any(is_near);
+        let newest = room
+            .winners(if is_overtaken { room.turns() } else { before })
+            .next()
+            .map(|it| it.claim);
         let waited = self.spec.period() * room.turns().saturating_sub(before);
         if is_voting && room.phase() == Phase::Playing && (waited < VOTE_WAIT || newest.is_none()) {
             return Poll::Pending;

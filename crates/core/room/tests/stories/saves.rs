@@ -356,6 +356,25 @@ fn seats_that_go_in_the_pause_before_a_suspension_leave_in_its_last_turn_and_hav
 }
 
 #[test]
+fn a_save_whose_vote_is_forgotten_in_an_outage_of_the_archive_waits_for_a_later_snapshot() {
+    let mut table = Table::playing(MatchSpec { snapshot_every_turns: 15, ..spec(2) });
+    let is_saved = |table: &mut Table, turn| {
+        table.run_through(turn);
+        vouch(table, 0..2, &SMALL[0]);
+        table.run(2);
+        table.asked.clear();
+        let is_ready = table.sequencer.archive_snapshot(table.now, &table.room, 16).is_ready();
+        upload_until(table, &SMALL[1], |_, _| 2000, |it| it.room.turns() > turn + 10);
+        is_ready
+    };
+    table.is_archive_down = true;
+    assert!(!(15..=600).step_by(15).any(|turn| is_saved(&mut table, turn)), "nothing is saved");
+    table.is_archive_down = false;
+    assert!((615..=660).step_by(15).any(|turn| is_saved(&mut table, turn)));
+    assert!(!archived(&table.room).is_empty());
+}
+
+#[test]
 fn a_save_does_not_wait_out_the_votes_of_a_slow_match_with_a_seat_away() {
     let mut table = Table::playing(MatchSpec { turn_hz: 1, snapshot_every_turns: 5, ..spec(3) });
     table.vanish(2);
