@@ -2,15 +2,13 @@
 
 use super::failed;
 use crate::leader::AtLeader;
-use crate::matches::gone;
 use crate::results::Survey;
 use crate::roll_call::KnownHosts;
 use crate::rpc::Rpc;
 use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
 use futures_util::future::try_join_all;
-use ironfield_core_host::Call;
-use ironfield_protocol::api::ProblemCode::{Conflict, NotFound};
+use ironfield_core_host::{Call, Refusal};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, Digest, FoundingId, MatchId, NodeId, NodeInfo};
 use ironfield_server_archive::{
@@ -80,10 +78,11 @@ impl Cell for Node {
         if id.cell() != self.info.cell {
             return Ok(false);
         }
-        match AtLeader(Call::Inspect(id)).handle(self).await?.map_err(gone) {
+        use Refusal::{Archived, MayBeLost, NoSuchMatch, Sealed};
+        match AtLeader(Call::Inspect(id)).handle(self).await? {
             Ok(_) => Ok(true),
-            Err(error) if matches!(error.code(), NotFound | Conflict) => Ok(false),
-            Err(error) => Err(error.into()),
+            Err(NoSuchMatch | Archived | Sealed(_) | MayBeLost(_)) => Ok(false),
+            Err(other) => Err(Error::from(other).into()),
         }
     }
 

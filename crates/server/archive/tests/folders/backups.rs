@@ -357,10 +357,11 @@ fn has_vouched(cell: &Cell, host: usize, other: usize) -> bool {
 fn a_folder_that_was_just_emptied_does_not_vouch_for_a_backup() {
     let root = tempfile::tempdir().unwrap();
     let root = root.path();
-    let archives = suffer(root, Harm { restored: &["1", "data-1"], ..Harm::default() });
+    let harm = Harm { restored: &["1", "data-1"], is_without_reboot: true, ..Harm::default() };
+    let archives = suffer(root, harm);
     archives[1].doubt_folder(true).unwrap();
     finish(Cell::run_at_once(root, archives, async |cell| {
-        cell.apart.lock().unwrap().insert(2);
+        cell.refuses_comparisons.store(true, Relaxed);
         let is_in_use = async || cell.host(2).archive().store().cut_offs(ID).await.is_ok();
         until("host 2 has found its folder right", is_in_use).await;
         assert_nothing_is_denied_for_a_while(cell).await;
@@ -368,7 +369,7 @@ fn a_folder_that_was_just_emptied_does_not_vouch_for_a_backup() {
         for part in ["2/cells", "2/replays", "2/feed"] {
             fs::remove_dir_all(root.join(part)).unwrap();
         }
-        cell.apart.lock().unwrap().clear();
+        cell.refuses_comparisons.store(false, Relaxed);
         for _ in 0..2 {
             assert_nothing_is_denied_for_a_while(cell).await;
         }

@@ -31,6 +31,7 @@ pub struct Cell {
     pub off: Mutex<BTreeSet<usize>>,
     /// Whether probes hang, with neither an answer nor an error.
     pub drops_probes: AtomicBool,
+    pub refuses_comparisons: AtomicBool,
     /// Each host that has told another that it has sent that one all that it should have, with that other.
     pub vouchings: Mutex<BTreeSet<(usize, usize)>>,
 }
@@ -115,8 +116,9 @@ pub fn check_disk(archive: &Archive, hosts: &[u32], is_old: bool) {
 impl Cell {
     /// Its hosts answer calls, and do no work of their own.
     pub fn idle(root: &Path, archives: [Archive; 3]) -> Cell {
-        let (silent, apart, off, drops_probes, vouchings) = Default::default();
-        Cell { root: root.into(), archives, silent, apart, off, drops_probes, vouchings }
+        let (silent, apart, off, drops_probes, refuses_comparisons, vouchings) = Default::default();
+        let root = root.into();
+        Cell { root, archives, silent, apart, off, drops_probes, refuses_comparisons, vouchings }
     }
 
     /// The other hosts show that this one's disk is old.
@@ -288,6 +290,7 @@ impl ironfield_server_archive::Cell for Host<'_> {
     }
 
     async fn compare(&self, host: NodeId, summary: &Summary) -> Result<Difference> {
+        ensure!(!self.cell.refuses_comparisons.load(Relaxed), "it is busy");
         self.reach(host)?.store().compare(summary.clone()).await
     }
 
