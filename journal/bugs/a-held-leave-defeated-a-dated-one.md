@@ -12,11 +12,12 @@ A rival that had asked to leave did not count as being back.
 
 ## Fix
 
-Every rival in play that has joined since counts, unless it was removed. To leave in the same turn would save it from its forfeit too.
+Every rival in play that has joined since counts. To leave in the same turn would save it from its forfeit too.
+A first fix left out a removed rival, and random matches showed that the match then goes on without her.
 
 ## Test
 
-`a_rival_that_is_back_overtakes_a_leave_even_with_a_leave_of_its_own`.
+`a_rival_that_is_back_overtakes_a_leave_even_with_a_leave_of_its_own` and `no_player_forfeits_who_plays_on_or_still_has_time_to_come`.
 
 ## Cost
 

@@ -34,6 +34,7 @@ impl Subscribers {
         }
         for ((edge, feed), to) in by_feed {
             if let Some(needs) = Needs::met_by(cx.out.edge_format(edge)) {
+                cov_mark::hit!(signal_is_passed_on);
                 cx.out.edge(edge, &ToEdge::Signal { needs, feed, from, to, payload });
             }
         }

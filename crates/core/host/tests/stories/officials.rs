@@ -3,6 +3,7 @@
 use crate::cell::{Cell, create_call};
 use ironfield_core_host::{Call, CallId, Input, Order, Reply};
 use ironfield_protocol::client::Action;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{InputSeq, MatchId, NodeId, PassGeneration, Seat};
@@ -233,4 +234,20 @@ fn nobody_is_attached_to_an_open_seat() {
     (0..2).for_each(|generation| cell.tell(leader, &attach(generation)));
     cell.run_ms(200);
     assert_eq!((cell.attached.len(), cell.displaced.len()), (0, 2));
+}
+
+/// A known issue. Only a round trip to a majority for each signal could tell the old leader.
+#[test]
+#[should_panic(expected = "signal_is_passed_on")]
+fn a_deposed_leader_passes_on_no_signal_of_a_revoked_pass() {
+    let (mut cell, room, [deposed, successor, _]) = playing();
+    let frozen = cell.set_aside(deposed);
+    cell.run_ms(2000);
+    cell.call(successor, reissue(room)).unwrap();
+    cell.cut_off.insert(deposed);
+    cell.wake(deposed, frozen);
+    let needs = Needs::met_by(Format::NEWEST).unwrap();
+    let to = [SEAT].into_iter().collect();
+    cov_mark::check_count!(signal_is_passed_on, 0);
+    cell.tell(deposed, &ToHost::Signal { needs, feed: FEED, seat: SEAT, to, payload: b"hello" });
 }

@@ -191,8 +191,7 @@ impl Lifecycle {
     pub fn is_leave_overtaken(&self, seat: Seat, played: TurnNumber, state: &MatchState) -> bool {
         let staying = state.playing & self.staying(state);
         let is_back = |&it: &Seat| it != seat && state.joined_at.get(&it) >= Some(&played);
-        let back: SeatSet =
-            (state.playing - state.officials.removed).iter().filter(is_back).collect();
+        let back: SeatSet = state.playing.iter().filter(is_back).collect();
         let mut others = staying - back - self.out(state);
         others.remove(seat);
         matches!(state.phase, Phase::Playing | Phase::Paused)

@@ -12,6 +12,7 @@ mod officials;
 mod postmortems;
 mod recorded;
 mod results;
+mod rulings;
 mod saves;
 mod seating;
 mod sizes;

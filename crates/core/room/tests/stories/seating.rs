@@ -13,7 +13,7 @@ use ironfield_protocol::{Agreement, Exit, MatchSpec, PassGeneration, Seat, TurnN
 const STRICT: Policy =
     Policy { end_on_no_show: true, disconnect_pause_s: 20, finish_timeout_s: 10 };
 
-fn needs() -> Needs<2> {
+pub fn needs() -> Needs<2> {
     Needs::met_by(Format::NEWEST).unwrap()
 }
 
@@ -36,7 +36,7 @@ fn playing(players: &[&str]) -> Table {
     table
 }
 
-fn come(table: &mut Table, seat: u8) {
+pub fn come(table: &mut Table, seat: u8) {
     table.join(seat);
     table.reporting.insert(Seat(seat));
 }
@@ -52,7 +52,7 @@ fn remove(table: &mut Table, seat: u8) {
 }
 
 /// The order that the API would give now. Its data is the player's id.
-fn assignment(table: &Table, key: u64, seat: u8, player: &str) -> Order {
+pub fn assignment(table: &Table, key: u64, seat: u8, player: &str) -> Order {
     let (seat, status) = (Seat(seat), table.room.status());
     let vacancy = Vacancy { generation: table.room.pass_generation(seat), turns: status.turns };
     let vacancy = status.seats.get(seat.index()).is_some_and(|it| it.vacant).then_some(vacancy);

@@ -1,0 +1,168 @@
+//! Random matches, in which two seats do as they please and change hands. The ruling must blame nobody else.
+
+use crate::seating::{assignment, come, needs};
+use crate::table::{TRUE, Table, spec};
+use fastrand::Rng;
+use ironfield_client::{Game, adjudicate};
+use ironfield_core_room::Order;
+use ironfield_protocol::client::Action;
+use ironfield_protocol::registration::Policy;
+use ironfield_protocol::replay::{Header, Replay};
+use ironfield_protocol::turn::{Event, Turn};
+use ironfield_protocol::{MatchSpec, PassGeneration, Seat, SeatSet, StateHash, TurnNumber};
+use std::collections::BTreeMap;
+
+const HONEST: Seat = Seat(0);
+const TURNS_TO_COME: TurnNumber = 100;
+
+/// A game that is never decided.
+struct Stalemate;
+
+impl Game for Stalemate {
+    fn begin(_: &MatchSpec) -> Stalemate {
+        Stalemate
+    }
+
+    fn step(&mut self, _: &Turn) {}
+
+    fn hash(&self) -> StateHash {
+        TRUE.into()
+    }
+
+    fn save(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn load(_: &[u8]) -> Option<Stalemate> {
+        Some(Stalemate)
+    }
+}
+
+struct Story {
+    rng: Rng,
+    table: Table,
+    next_input: [u32; 3],
+    /// The players who were given an empty seat and have not connected, and how many turns the match had then.
+    expected: BTreeMap<String, TurnNumber>,
+}
+
+impl Story {
+    fn in_play_after(&self, turns: TurnNumber) -> SeatSet {
+        let mut playing = SeatSet::EMPTY;
+        for (_, event) in self.table.events().into_iter().filter(|it| it.0 < turns) {
+            match event {
+                Event::Started { present } => playing = present,
+                Event::Joined { seat } => playing.insert(seat),
+                Event::Left { seat } | Event::Dropped { seat } => playing.remove(seat),
+                _ => {}
+            }
+        }
+        playing
+    }
+
+    fn move_rival(&mut self, seat: u8) {
+        let (table, next_input) = (&mut self.table, &mut self.next_input[usize::from(seat)]);
+        match self.rng.u8(..12) {
+            0..3 if !table.room.result().seats[usize::from(seat)].removed => {
+                let player = table.room.result().seats.remove(seat.into()).player;
+                self.expected.remove(&player.unwrap());
+                *next_input = table.sequencer.attach(table.now, Seat(seat));
+                table.act(seat, Action::Ready);
+            }
+            3..6 => table.vanish(seat),
+            6..9 => {
+                for _ in 0..32 * self.rng.u32(..2) {
+                    table.act(seat, Action::Input { seq: *next_input, payload: &[0; 1000] });
+                    *next_input += 1;
+                }
+                table
+                    .act(seat, [Action::Leave, Action::Finish, Action::Ready][self.rng.usize(..3)]);
+            }
+            9 => table.say_outcome(seat, b"I won"),
+            10 => table.report(seat, table.room.turns() / 10 * 10, 666),
+            _ => {}
+        }
+    }
+
+    fn give_order(&mut self, seat: Seat) {
+        let (key, generation) = (self.rng.u64(..), self.table.room.pass_generation(seat));
+        let (name, turns) = (format!("{key:x}"), self.table.room.turns());
+        let order = match self.rng.u8(..6) {
+            0 => Order::Remove(seat, generation),
+            1..3 => assignment(&self.table, key, seat.0, &name),
+            _ => {
+                let (generation, player) = (PassGeneration(generation.0 + 1), Some(name.clone()));
+                Order::Reissue { seat, generation, player, token: key }
+            }
+        };
+        if self.table.order(order).is_ok() && turns > 0 && !self.in_play_after(turns).contains(seat)
+        {
+            self.expected.insert(name, turns);
+        }
+    }
+
+    /// The honest player comes in time, sees each turn late, and leaves when she sees that her rivals have gone.
+    fn play(seed: u64) -> Story {
+        let spec =
+            MatchSpec { start_timeout_s: 10, drop_after_s: 4, seat_bytes_per_s: 2048, ..spec(3) };
+        let (mut rng, table) = (Rng::with_seed(seed), Table::registered(spec, Policy::default()));
+        let (comes_at, starts_at, behind) = (rng.u32(..70), rng.u32(..120), rng.u32(..30));
+        let mut story = Story { rng, table, next_input: [0; 3], expected: BTreeMap::new() };
+        let mut has_had_a_rival = false;
+        for tick in 0..500 {
+            let seat = story.rng.u8(1..3);
+            match story.rng.u8(..100) {
+                0..12 => story.move_rival(seat),
+                12..14 => story.give_order(Seat(seat)),
+                14 => story.table.fail_over(),
+                _ => {}
+            }
+            if tick == starts_at {
+                _ = story.table.order(Order::Start(needs()));
+            }
+            if tick >= comes_at {
+                come(&mut story.table, HONEST.0);
+                let played = story.table.room.turns().saturating_sub(behind);
+                let in_play = story.in_play_after(played);
+                has_had_a_rival |= in_play.len() > 1;
+                if has_had_a_rival && in_play == SeatSet::from_iter([HONEST]) {
+                    story.table.leave_after(HONEST.0, played);
+                }
+            }
+            story.table.run(1);
+        }
+        story.table.sequencer.request_end();
+        story.table.run(60);
+        story
+    }
+}
+
+#[test]
+fn no_player_forfeits_who_plays_on_or_still_has_time_to_come() {
+    for seed in 0..1000 {
+        let Story { table, expected, .. } = Story::play(seed);
+        let mut replay =
+            Replay::new(Header { spec: table.room.spec().clone(), ..Header::default() });
+        table.turns.iter().for_each(|turn| replay.push(turn).unwrap());
+        replay.set_result(Some(table.room.result()));
+        replay.set_remarks(table.room.status().remarks);
+        let ruling = adjudicate(&replay, |_: &Stalemate| None).unwrap();
+        assert!(!ruling.forfeits.contains(HONEST), "seed {seed}: {:?}", table.events());
+        let last = ruling
+            .forfeits
+            .iter()
+            .map(|seat| table.room.result().seats.remove(seat.index()).player);
+        let former =
+            ruling.former_occupants.into_iter().filter(|it| it.forfeits).map(|it| it.player);
+        let ending = table.when(|it| matches!(it, Event::Ending { .. }))[0];
+        for player in last.chain(former).flatten() {
+            let is_due = expected.get(&player).is_none_or(|from| from + TURNS_TO_COME <= ending);
+            assert!(
+                is_due,
+                "seed {seed}: {player} of {:?} in {:?}",
+                table.room.result(),
+                table.events()
+            );
+        }
+    }
+}
