@@ -4,4 +4,5 @@ pub mod call;
 pub mod creation;
 mod formats;
 pub mod keys;
+pub mod orders;
 pub mod removal;

@@ -80,6 +80,8 @@ pub struct Peer {
     /// When it was last silent, or had a replica that was recovering or had no leader.
     last_unled: Time,
     last_silent: Time,
+    /// The version of the order under which it was given up when it was last heard, if it was.
+    heard_as_given_up: Option<u64>,
 }
 
 impl Peer {
@@ -95,6 +97,7 @@ impl Peer {
             last_unwell,
             last_unled,
             last_silent: now,
+            heard_as_given_up: None,
         }
     }
 
@@ -203,7 +206,9 @@ impl Cell {
 
     pub fn on_status(&mut self, now: Time, from: NodeId, status: Status) {
         let was_silent = self.is_silent(now, from);
+        let given_up = self.is_given_up(from).then(|| self.register.decisions.version(from));
         if let Some(peer) = self.hosts.get_mut(&from) {
+            peer.heard_as_given_up = given_up;
             let is_unwell = status.draining || status.degraded || status.unreached;
             if was_silent || is_unwell || status.groups_recovering > 0 {
                 peer.last_unwell = now;
@@ -508,7 +513,10 @@ impl Cell {
             let heard = !self.is_silent(now, id);
             let deaf = self.is_deaf(now, id);
             let (lost, has_run) = (self.is_lost(id), self.register.incarnations.has(id));
-            let vacated = self.is_given_up(id) && peer.status.holds_nothing;
+            // It gets no replica while it is given up. Two later orders may have taken it back in between.
+            let version = self.register.decisions.version(id);
+            let has_stayed_out = peer.heard_as_given_up.is_some_and(|it| version.abs_diff(it) <= 1);
+            let vacated = self.is_given_up(id) && has_stayed_out && peer.status.holds_nothing;
             HostView {
                 id,
                 deaf,

@@ -49,6 +49,7 @@ mod wire;
 pub use api::call::*;
 pub use api::creation::{Creation, NewMatch, Recipient, Step};
 pub use api::keys::{CellState, KeyRequest, KnownCell, OtherKeys};
+pub use api::orders::{OrderAnswers, OrderCase, OrderFailure, listed};
 pub use api::removal::{Obstacle, RemovalCase};
 pub use host::state::Host;
 pub use ids::*;

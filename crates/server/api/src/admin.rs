@@ -1,6 +1,8 @@
 //! The commands that an operator can give a cell. One that took effect is answered with the cell's
-//! health. One that changed nothing is answered with an error that says why, so repeating a command
-//! is harmless.
+//! health. One that changed nothing is answered with an error that says so. Any other is in doubt, and
+//! is answered with a 503. Repeating a command is harmless.
+
+mod orders;
 
 use crate::archive::Loss;
 use crate::drain::Drain;
@@ -51,7 +53,7 @@ impl Rpc for AdminCommand {
             AdminCommand::Drain(id, run) => node.call(&node.own_member(id)?, &Drain(run)).await?,
             AdminCommand::GiveUp { host, given_up, as_of } => {
                 ensure_host(node, host)?;
-                node.command_hosts(Call::GiveUp { host, given_up }, as_of, Some(host)).await?;
+                node.command_hosts(Call::GiveUp { host, given_up }, as_of).await?;
             }
             AdminCommand::AcceptLoss { host: id, as_of } => {
                 // An old log may still name a host that has been removed.
@@ -60,14 +62,14 @@ impl Rpc for AdminCommand {
                 }
                 ensure_stopped(node, id).await?;
                 // An order that fails may have reached some hosts, and then counts.
-                let outcome = node.command_hosts(Call::AcceptLoss(id), as_of, Some(id)).await;
+                let outcome = node.command_hosts(Call::AcceptLoss(id), as_of).await;
                 node.accept_lost_folder(id, outcome.is_ok()).await?;
                 outcome?;
                 tracing::warn!(host = %id, "an operator has accepted the loss of a host's disk");
             }
             AdminCommand::AcceptDamage { group, as_of } => {
                 let groups = Evidence::gather(node).await.groups();
-                node.command_hosts(Call::AcceptDamage(group), as_of, None).await?;
+                node.command_hosts(Call::AcceptDamage(group), as_of).await?;
                 if let Some(group) = groups.iter().find(|it| it.id == group) {
                     // A wiped host's report of the group names no replicas.
                     let all = Vec::from_iter(node.own_hosts().iter().map(|host| host.id));
@@ -77,7 +79,7 @@ impl Rpc for AdminCommand {
                 tracing::warn!(%group, "an operator has accepted the loss of a group's damaged data");
             }
             AdminCommand::AcceptUntraced { as_of } => {
-                node.command_hosts(Call::AcceptUntraced, as_of, None).await?;
+                node.command_hosts(Call::AcceptUntraced, as_of).await?;
                 tracing::warn!("an operator has given up every group of which no disk has a trace");
             }
             AdminCommand::AcceptArchive(loss) => node.accept_archive(loss).await?,
@@ -126,6 +128,11 @@ impl Rpc for ReadVersion {
 
 pub fn nothing_changed(why: impl Display) -> Error {
     Error::conflict(format_args!("nothing changed: {why}"))
+}
+
+/// The error of a command that may have taken effect, or has in part.
+pub fn in_doubt(why: impl Display) -> Error {
+    Error::unavailable(format_args!("in doubt, and safe to repeat: {why}"))
 }
 
 fn ensure_host(node: &Node, id: NodeId) -> Result<()> {
@@ -198,63 +205,6 @@ impl Node {
         match AtCore(Call::Overview).handle(self).await?? {
             Reply::Overview(overview) => Ok(overview),
             _ => Err(crate::leader::unexpected()),
-        }
-    }
-
-    pub(crate) async fn command_hosts(
-        &self,
-        call: Call,
-        as_of: u64,
-        subject: Option<NodeId>,
-    ) -> Result<()> {
-        self.call_hosts(Call::AsOf(as_of, Box::new(call)), subject).await
-    }
-
-    /// Gives a command to the core of every host. `subject` is the host that it is about, if any.
-    ///
-    /// It succeeds if some core acted on it, none refused it, and no running host other than the
-    /// subject missed it.
-    pub(crate) async fn call_hosts(&self, call: Call, subject: Option<NodeId>) -> Result<()> {
-        let hosts = self.own_hosts();
-        let answers = self.call_each(&hosts, &AtCore(call)).await;
-        let (mut acted, mut no_effect, mut missed) = (false, None, Vec::new());
-        for (host, answer) in hosts.iter().map(|host| host.id).zip(answers) {
-            match answer {
-                Ok(Ok(_)) => acted = true,
-                Ok(Err(Refusal::NoEffect(why))) => no_effect = Some(why),
-                Err(_) | Ok(Err(Refusal::Unavailable | Refusal::NotLeader { .. })) => {
-                    missed.push(host)
-                }
-                Ok(Err(why)) => {
-                    return Err(Error::conflict(format_args!("host {host} refused: {why}")));
-                }
-            }
-        }
-        missed.retain(|&host| Some(host) != subject);
-        self.keep_those_still_heard(&mut missed).await;
-        match no_effect {
-            _ if !missed.is_empty() => Err(Error::unavailable(format_args!(
-                "host(s) {} are running but did not get the order; give it again",
-                listed(&missed)
-            ))),
-            _ if acted => Ok(()),
-            Some(why) => Err(nothing_changed(why)),
-            None => Err(Error::unavailable("nothing changed: no host answered")),
-        }
-    }
-
-    /// Drops the hosts that have stopped from `hosts`. One that has only just stopped still counts
-    /// as heard, so the others are given time to notice.
-    async fn keep_those_still_heard(&self, hosts: &mut Vec<NodeId>) {
-        let deadline = Instant::now() + SILENCE_NOTICED_WITHIN;
-        while !hosts.is_empty() {
-            let is_last_look = Instant::now() > deadline;
-            let evidence = Evidence::gather(self).await;
-            hosts.retain(|&host| !evidence.hosts_that_hear(host).is_empty());
-            if is_last_look || hosts.is_empty() {
-                return;
-            }
-            tokio::time::sleep(LOOK_AGAIN_AFTER).await;
         }
     }
 }

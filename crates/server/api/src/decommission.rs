@@ -8,7 +8,7 @@ use crate::drain::{self, Drain};
 use crate::members::RunOf;
 use crate::removal::{Inquiry, forget};
 use crate::rpc::Rpc;
-use crate::{Node, Result};
+use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_core_host::{Call, Health};
 use ironfield_protocol::api::{Decommission, DecommissionState, NodeState};
@@ -98,7 +98,12 @@ impl Rpc for Request {
 
     async fn handle(self, node: &Node) -> Result<Decommission> {
         let Request { host, as_of } = self;
-        let progress = ReadProgress(host).handle(node).await?;
+        let inquiry = Inquiry::hold(node, host).await;
+        let progress = progress(node, host, &inquiry)?;
+        // A removal that these hosts have recorded may be that of an earlier host with this id.
+        if has_a_removal(&inquiry, host) && !inquiry.case().is_surely_removed() {
+            return Err(cannot_tell(host));
+        }
         if progress.state != DecommissionState::InService {
             return Ok(progress);
         }
@@ -112,7 +117,7 @@ impl Rpc for Request {
                 "the cell still uses format 1; finish its upgrade, or use `give-up` and `remove`",
             )
         })?;
-        node.command_hosts(Call::Decommission(format, host), as_of, Some(host)).await?;
+        node.command_hosts(Call::Decommission(format, host), as_of).await?;
         ReadProgress(host).handle(node).await
     }
 }
@@ -127,21 +132,36 @@ impl Rpc for ReadProgress {
     type Response = Decommission;
 
     async fn handle(self, node: &Node) -> Result<Decommission> {
-        let id = self.0;
-        let inquiry = Inquiry::hold(node, id).await;
-        let departures = || inquiry.evidence.cores().map(|(_, core)| &core.departures);
-        let is_recorded = departures().any(|it| it.removed.contains(&id));
-        let (state, waits_for) = match node.own_member(id) {
-            Err(_) if is_recorded || node.membership.view().removed().any(|it| it == id) => {
-                (DecommissionState::Removed, None)
-            }
-            Err(unknown) => return Err(unknown),
-            Ok(_) if is_recorded => (DecommissionState::Leaving, None),
-            Ok(_) if departures().any(|it| it.requested.contains(&id)) => {
-                (DecommissionState::Leaving, obstacle(&inquiry, id))
-            }
-            Ok(_) => (DecommissionState::InService, None),
-        };
-        Ok(Decommission { state, waits_for })
+        progress(node, self.0, &Inquiry::hold(node, self.0).await)
     }
+}
+
+fn progress(node: &Node, id: NodeId, inquiry: &Inquiry) -> Result<Decommission> {
+    let (case, evidence) = (inquiry.case(), &inquiry.evidence);
+    let is_unknown_to_all = case.sees_every_newcomer() && evidence.hosts_that_hear(id).is_empty();
+    let (state, waits_for) = match node.own_member(id) {
+        Err(_) if case.is_recorded() => (DecommissionState::Removed, None),
+        Err(_) if !is_unknown_to_all || has_a_removal(inquiry, id) => return Err(cannot_tell(id)),
+        Err(_) if node.membership.view().removed().any(|it| it == id) => {
+            (DecommissionState::Removed, None)
+        }
+        Err(unknown) => return Err(unknown),
+        Ok(_) if has_a_removal(inquiry, id) => (DecommissionState::Leaving, None),
+        Ok(_) if evidence.cores().any(|(_, core)| core.departures.requested.contains(&id)) => {
+            (DecommissionState::Leaving, obstacle(inquiry, id))
+        }
+        Ok(_) => (DecommissionState::InService, None),
+    };
+    Ok(Decommission { state, waits_for })
+}
+
+fn has_a_removal(inquiry: &Inquiry, id: NodeId) -> bool {
+    inquiry.evidence.cores().any(|(_, core)| core.departures.removed.contains(&id))
+}
+
+fn cannot_tell(id: NodeId) -> Error {
+    Error::unavailable(format_args!(
+        "the hosts that answer cannot tell whether a new host has the id {id}; ask again, at a node that \
+         reaches the whole cell"
+    ))
 }

@@ -3,11 +3,11 @@
 //! A node first shows in its reports that it is asking, and only then looks at the others. So of two
 //! that ask at once, at least one sees the other.
 
-use crate::admin::nothing_changed;
+use crate::admin::{in_doubt, nothing_changed};
 use crate::health::{Evidence, places};
 use crate::members::ListMembers;
 use crate::rpc::Rpc;
-use crate::{Error, Node, Result, edge_list};
+use crate::{Node, Result, edge_list};
 use ironfield_protocol::api::{GroupStatus, NodeState};
 use ironfield_protocol::{EdgeOrder, NodeId};
 use ironfield_server_membership::RunId;
@@ -116,13 +116,14 @@ impl Rpc for Drain {
 
     async fn handle(self, node: &Node) -> Result<()> {
         node.ensure_same_run(node.info.id, self.0).await?;
+        // A drained host still votes, so the cell may have come to need it since.
+        let _asking = Asking::begin(&node.drains_asked);
+        node.call_cell(node.info.cell, &MayDrain(node.info.id)).await?;
         let groups_led = node.host.as_ref().map_or(0, |host| host.core.stats().groups_led);
         let edge = node.edge.stats();
         if node.is_draining() && groups_led == 0 && edge.players + edge.spectators == 0 {
             return Err(nothing_changed(format_args!("node {} is already drained", node.info.id)));
         }
-        let _asking = Asking::begin(&node.drains_asked);
-        node.call_cell(node.info.cell, &MayDrain(node.info.id)).await?;
         node.drain().await
     }
 }
@@ -162,7 +163,9 @@ impl Node {
         });
         match handed_over.await {
             Ok(true) => Ok(()),
-            _ => Err(Error::conflict("some groups have no other replica that is fit to lead")),
+            _ => Err(in_doubt(
+                "the node is draining, but some groups have no other replica that is fit to lead",
+            )),
         }
     }
 }

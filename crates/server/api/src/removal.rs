@@ -2,14 +2,15 @@
 //!
 //! [`RemovalCase`] judges what the hosts' cores say of the groups, and [`Testimony`] what their archives say.
 
-use crate::admin::{ensure_stopped, nothing_changed};
+use crate::admin::{ensure_stopped, in_doubt, nothing_changed};
 use crate::archive::failed;
 use crate::health::{Evidence, listed};
 use crate::members::RunOf;
 use crate::rpc::Rpc;
-use crate::{Error, Node, Result};
+use crate::{Node, Result};
 use ironfield_core_host::{Obstacle, RemovalCase};
 use ironfield_protocol::NodeId;
+use ironfield_protocol::api::ProblemCode;
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_server_archive::Testimony;
 use ironfield_server_membership::RunId;
@@ -34,16 +35,21 @@ pub async fn remove(node: &Node, id: NodeId, run: RunId) -> Result<()> {
         node.ensure_same_run(id, run).await?;
         inquiry.record(node).await?;
     }
-    forget(node, id, run).await
+    match forget(node, id, run).await {
+        // The hosts finish a recorded removal by themselves, and one may have been quicker.
+        Err(error) if error.code() == ProblemCode::NotFound => Ok(()),
+        Err(error) if error.code() == ProblemCode::Conflict => {
+            Err(in_doubt(format_args!("host {id} has restarted while it was being removed")))
+        }
+        outcome => outcome,
+    }
 }
 
 /// Takes a stopped host, whose removal has been decided, out of the archive's roster and the list of members.
 pub async fn forget(node: &Node, id: NodeId, run: RunId) -> Result<()> {
     let is_recorded = node.membership.versions().in_use() > Format::FIRST;
     if is_recorded && !Inquiry::hold(node, id).await.case().is_recorded() {
-        return Err(Error::conflict(format_args!(
-            "not every host takes host {id} for removed; give the command again"
-        )));
+        return Err(in_doubt(format_args!("not every host takes host {id} for removed")));
     }
     node.ensure_same_run(id, run).await?;
     node.host()?.archive.forget(id).await.map_err(failed)?;
@@ -92,6 +98,7 @@ impl Inquiry {
         let of_groups = match case.obstacle() {
             Some(Obstacle::Groups(held)) => {
                 let advice = match case.is_requested() {
+                    _ if self.lacks_a_spare() => "first add a host, to take its place in them",
                     true => "they move once a spare host has room",
                     false => "give it up, and let them be replaced first",
                 };
@@ -101,6 +108,13 @@ impl Inquiry {
                 return Some(format!(
                     "host(s) {} do not answer, and may share a group with host {id}; start them, or \
                      accept their loss",
+                    listed(&hosts)
+                ));
+            }
+            Some(Obstacle::TooFew(hosts)) => {
+                return Some(format!(
+                    "host(s) {} do not answer, so too few would record the removal; start them, remove \
+                     those that are lost, or add hosts",
                     listed(&hosts)
                 ));
             }
@@ -140,13 +154,18 @@ impl Inquiry {
             .or(why)
     }
 
+    /// A group drops a replica only once a fourth host has taken its place.
+    fn lacks_a_spare(&self) -> bool {
+        self.case().asked.len() <= 3
+    }
+
     /// Has the cell's register record the removal. Format 1 has no place for that.
     pub async fn record(&self, node: &Node) -> Result<()> {
         // An `accept-loss` whose node died may have told only the hosts' cores.
         node.accept_lost_folder(self.id, false).await?;
         let (case, format) = (self.case(), Needs::met_by(node.membership.versions().in_use()));
         match format.filter(|_| !case.is_recorded()) {
-            Some(format) => node.call_hosts(case.call(format), Some(self.id)).await,
+            Some(format) => node.call_hosts(case.call(format)).await,
             None => Ok(()),
         }
     }

@@ -2,6 +2,7 @@
 
 mod decommission;
 mod drain;
+mod outcome;
 
 mod cells;
 
@@ -158,7 +159,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         }
         Command::AcceptDamage { group: Some(group), .. } => accept_damage(&client, *group),
     };
-    let mut cluster: Cluster = Client::json(request.query(&[("cell", args.cell)])).await?;
+    let answer = Client::json(request.query(&[("cell", args.cell)])).await;
+    let mut cluster: Cluster = match args.command {
+        Command::Health { .. } => answer?,
+        _ => answer.map_err(outcome::of_order)?,
+    };
     for problem in other_keys(&own_key_digests(&args.remote)?, &cluster.key_digests) {
         problem.add_to(&mut cluster.problems, &mut cluster.problem_names);
     }
@@ -223,9 +228,14 @@ async fn seal_all(client: &Client, cell: Option<CellId>, is_confirmed: bool) -> 
         matches.iter().for_each(|id| eprintln!("  {id}"));
     }
     ensure!(is_confirmed, "nothing changed: to seal these groups, repeat the command with --yes");
-    for (group, _) in stopped {
+    for (done, (group, _)) in stopped.into_iter().enumerate() {
         let sealed = Client::json::<Cluster>(accept_damage(client, group).query(&in_cell)).await;
-        sealed.with_context(|| format!("group {group}"))?;
+        sealed.map_err(outcome::of_order).with_context(|| match done {
+            0 => format!("group {group}"),
+            _ => format!(
+                "{done} group(s) are sealed, and the command is safe to repeat; for group {group}"
+            ),
+        })?;
     }
     Ok(())
 }

@@ -30,6 +30,8 @@ pub enum Obstacle {
     Groups(usize),
     /// These hosts do not answer, and may share a group with it.
     Silent(Vec<NodeId>),
+    /// Without these hosts, too few would record the removal.
+    TooFew(Vec<NodeId>),
     /// It may hold a group that its other hosts have forgotten, or that was lost with them.
     Forgotten,
     /// It may have the only log of this group.
@@ -38,8 +40,14 @@ pub enum Obstacle {
 
 impl RemovalCase<'_> {
     pub fn obstacle(&self) -> Option<Obstacle> {
-        let (groups, own) = (self.groups(), self.cores.get(&self.host));
-        let naming = groups.values().filter(|it| it.replicas.contains(&self.host)).count();
+        let too_few = || (!self.have_enough_answered()).then(|| Obstacle::TooFew(self.silent()));
+        self.obstacle_of_groups().or_else(too_few)
+    }
+
+    fn obstacle_of_groups(&self) -> Option<Obstacle> {
+        let (views, own) = (self.credible_views(), self.cores.get(&self.host));
+        let naming = views.iter().filter(|it| it.replicas.contains(&self.host));
+        let naming = BTreeSet::from_iter(naming.map(|it| it.id)).len();
         let is_vacated =
             |own: &Overview| own.hosts.iter().any(|it| it.id == self.host && it.vacated);
         let held = own.map_or(0, |own| own.groups.len().max(usize::from(!is_vacated(own))));
@@ -51,27 +59,25 @@ impl RemovalCase<'_> {
         }
         // A group whose other hosts are silent is in nobody's report.
         let mut silent = self.silent();
-        silent.retain(|&it| !self.is_seen(it, |it| it.lost || it.vacated) && !self.is_excused(it));
+        silent.retain(|&it| !self.is_written_off(it));
         if !silent.is_empty() {
             return Some(Obstacle::Silent(silent));
         }
-        if self.has_nothing_to_lose() || self.is_seen(self.host, |it| it.vacated) {
+        if self.has_nothing_to_lose() || self.is_vacated(self.host) {
             return None;
         }
         if self.may_hold_a_forgotten_group() {
             return Some(Obstacle::Forgotten);
         }
         // Hosts that have forgotten a group may know its name, and no longer who is in it.
-        groups.values().find(|it| it.replicas.is_empty()).map(|it| Obstacle::OnlyLog(it.id))
+        views.iter().find(|it| it.replicas.is_empty()).map(|it| Obstacle::OnlyLog(it.id))
     }
 
     /// The call that removes the host, unless something has been decided about it since these answers.
     pub fn call(&self, format: Needs<2>) -> Call {
-        let versions = self.cores.values().flat_map(|core| &core.versions);
-        let version = versions.filter(|it| it.0 == self.host).map(|it| it.1).max();
         let was_lost = self.is_seen(self.host, |it| it.lost);
         let removal = Call::Remove { format, host: self.host, was_lost };
-        Call::AsOf(version.unwrap_or(0), Box::new(removal))
+        Call::AsOf(self.version(self.host), Box::new(removal))
     }
 
     /// Whether the host's loss has been accepted, or it has never run.
@@ -86,15 +92,60 @@ impl RemovalCase<'_> {
         self.all_others_say(|core| core.departures.requested.contains(&self.host))
     }
 
-    /// Whether every other host that answered has recorded its removal.
+    /// Whether every other host that answered has recorded its removal, and those are enough.
     pub fn is_recorded(&self) -> bool {
-        self.all_others_say(|core| core.departures.removed.contains(&self.host))
+        self.is_removed(self.host) && (self.have_enough_answered() || self.sees_every_newcomer())
     }
 
-    /// Whether, besides, no new host can have been admitted under its id, which takes two hosts.
+    /// Whether, besides, no new host can have been admitted under its id.
     pub fn is_surely_removed(&self) -> bool {
+        self.is_recorded() && self.sees_every_newcomer()
+    }
+
+    /// Whether no host can have joined unknown to those that answered. To admit one takes two.
+    pub fn sees_every_newcomer(&self) -> bool {
         let silent = self.silent().into_iter().filter(|&it| !self.is_seen(it, |it| it.lost));
-        self.is_recorded() && silent.count() <= 1
+        silent.count() <= 1 && !self.is_one_alone()
+    }
+
+    /// Whether a removal that the other hosts which answered record will outlast the loss of a disk, and be
+    /// known to most of the cell. An accepted loss can be given at a lone host, so it makes no minority enough,
+    /// except to remove that very host, which may return in any case.
+    fn have_enough_answered(&self) -> bool {
+        let (answered, silent) = (self.others_that_answered(), self.silent());
+        !self.is_one_alone()
+            && (answered > silent.len()
+                || answered >= REPLICAS && silent.iter().all(|&it| self.is_written_off(it))
+                || self.views_of(self.host).next().is_some() && self.has_nothing_to_lose())
+    }
+
+    fn is_one_alone(&self) -> bool {
+        self.others_that_answered() <= 1 && !self.silent().is_empty()
+    }
+
+    fn others_that_answered(&self) -> usize {
+        self.cores.keys().filter(|&&it| it != self.host).count()
+    }
+
+    fn is_removed(&self, host: NodeId) -> bool {
+        self.all_others_say(|core| core.departures.removed.contains(&host))
+    }
+
+    /// Whether that silent host can share no group with this one, or an operator has said that its disk is gone.
+    fn is_written_off(&self, other: NodeId) -> bool {
+        self.is_seen(other, |it| it.lost) || self.is_vacated(other) || self.is_excused(other)
+    }
+
+    /// Only a host that knows the latest order about `host` is believed, since that may have taken it back.
+    fn is_vacated(&self, host: NodeId) -> bool {
+        let latest = self.version(host);
+        let current = self.cores.values().filter(|core| core.versions.contains(&(host, latest)));
+        current.flat_map(|core| &core.hosts).any(|it| it.id == host && it.vacated)
+    }
+
+    fn version(&self, host: NodeId) -> u64 {
+        let versions = self.cores.values().flat_map(|core| &core.versions);
+        versions.filter(|it| it.0 == host).map(|it| it.1).max().unwrap_or(0)
     }
 
     fn all_others_say(&self, is_so: impl Fn(&Overview) -> bool) -> bool {
@@ -102,11 +153,18 @@ impl RemovalCase<'_> {
         others.peek().is_some() && others.all(|(_, core)| is_so(core))
     }
 
-    /// Each group as its replica of the latest term sees it.
-    fn groups(&self) -> BTreeMap<GroupId, &GroupView> {
+    /// The views that may have a group's true list of members. That is its leader's, if it has one in its latest
+    /// term. Otherwise it may be any: members change within a term, and a former one may not have heard of that.
+    fn credible_views(&self) -> Vec<&GroupView> {
         let mut views = Vec::from_iter(self.cores.values().flat_map(|core| &core.groups));
-        views.sort_by_key(|view| (view.term, view.role == Role::Leader));
-        views.into_iter().map(|view| (view.id, view)).collect()
+        let rank = |view: &GroupView| (view.term, view.role == Role::Leader);
+        views.sort_by_key(|view| rank(view));
+        let latest = BTreeMap::from_iter(views.iter().map(|view| (view.id, rank(view))));
+        views.retain(|view| {
+            let (_, is_led) = latest[&view.id];
+            !is_led || rank(view) == latest[&view.id]
+        });
+        views
     }
 
     fn views_of(&self, host: NodeId) -> impl Iterator<Item = &HostView> {
@@ -123,7 +181,7 @@ impl RemovalCase<'_> {
         let known = self.cores.values().flat_map(|core| &core.hosts).map(|host| host.id);
         let mut hosts = BTreeSet::from_iter(known.chain(self.asked.iter().copied()));
         hosts.retain(|it| *it != self.host && !self.cores.contains_key(it));
-        hosts.retain(|it| !self.all_others_say(|core| core.departures.removed.contains(it)));
+        hosts.retain(|&it| !self.is_removed(it));
         hosts.into_iter().collect()
     }
 

@@ -51,8 +51,14 @@ impl Host {
         if verdict == Verdict::Lost && (!cell.is_silent(now, host) || cell.is_deaf(now, host)) {
             return Err(Refusal::Invalid(format!("host {host} is not lost: it is running")));
         }
-        if verdict == Verdict::Lost && !self.cx.formats.may_reach(Format(2), cell, host) {
+        let is_a_new_loss = verdict == Verdict::Lost && !cell.is_lost(host);
+        if is_a_new_loss && !self.cx.formats.may_reach(Format(2), cell, host) {
             return Err(unfinished_upgrade());
+        }
+        if verdict == Verdict::InService && cell.register.departures.is_removed(host) {
+            return Err(Refusal::Invalid(format!(
+                "host {host} has been removed, and can return only on an empty disk"
+            )));
         }
         let decisions = &mut cell.register.decisions;
         let (known, standing) = (decisions.version(host), decisions.verdict(host));

@@ -141,3 +141,87 @@ fn taking_a_host_back_calls_its_decommissioning_off_and_a_late_removal_is_refuse
     let removal = Call::Remove { format: format(), host, was_lost: false };
     assert!(cell.call(first, Call::AsOf(1, Box::new(removal))).is_err());
 }
+
+#[test]
+fn a_removal_waits_until_enough_hosts_can_record_it_and_then_outlasts_a_wipe() {
+    for are_taken_for_lost in [false, true] {
+        let (mut cell, first, host) = (settled(5), NodeId(1), NodeId(4));
+        let down = hosts_but(&cell, &[first, host]);
+        cell.call(first, Call::Decommission(format(), host)).unwrap();
+        cell.run_ms(8000);
+        down.iter().for_each(|&it| cell.stop(it));
+        cell.run_ms(1000);
+        for &lost in down.iter().filter(|_| are_taken_for_lost) {
+            cell.call(first, Call::AcceptLoss(lost)).unwrap();
+        }
+        assert!(remove(&mut cell, host, &[first, host]).is_err(), "one disk alone has the removal");
+
+        down.iter().for_each(|&it| cell.restart(it));
+        cell.run_ms(5000);
+        cell.stop(host);
+        cell.run_ms(1000);
+        let staying = hosts_but(&cell, &[host]);
+        remove(&mut cell, host, &staying).unwrap();
+        start_blank(&mut cell, &[first]);
+        cell.restart(host);
+        cell.run_ms(5000);
+        assert!(cell.is_removed(host));
+    }
+}
+
+#[test]
+fn a_former_members_list_does_not_let_a_voter_of_a_leaderless_group_be_removed() {
+    let mut cell = settled(6);
+    let (id, mut members) = cell.play();
+    members.sort();
+    let [a, b, former] = members;
+    let others = hosts_but(&cell, &[former]);
+    cell.cut_links.extend(others.iter().map(|&other| [former, other]));
+    cell.run_ms(40_000);
+    let view = cell.overview(a).groups.into_iter().find(|it| it.id == id.group()).unwrap();
+    let heir = view.replicas.into_iter().find(|it| !members.contains(it)).unwrap();
+    cell.stop(heir);
+    cell.cut_links.extend([[a, b]]);
+    cell.run_ms(40_000);
+    assert_eq!(cell.raft_leaders(id), []);
+
+    let asked = hosts_but(&cell, &[heir]);
+    let answers = Vec::from_iter(asked.iter().map(|&it| cell.overview(it)));
+    let cores = asked.iter().copied().zip(&answers).collect();
+    // No host has restarted since it died.
+    let case = RemovalCase { host: heir, asked, cores, restarted: vec![Vec::new()] };
+    assert_eq!(case.obstacle(), Some(Obstacle::Groups(1)));
+}
+
+#[test]
+fn a_host_that_a_cut_off_one_last_saw_empty_is_not_removed_with_a_groups_last_log() {
+    let mut cell = settled(8);
+    let mut empty = hosts_but(&cell, &[NodeId(1)]);
+    empty.retain(|&it| cell.overview(it).groups.is_empty());
+    let apart = empty[0];
+    let others = hosts_but(&cell, &[apart]);
+    cell.cut_links.extend(others.iter().map(|&other| [apart, other]));
+    cell.run_ms(2000);
+    let (_, members) = cell.play();
+    let last = members.into_iter().find(|it| empty.contains(it)).unwrap();
+    cell.stop(last);
+    start_blank(&mut cell, &Vec::from_iter(members.into_iter().filter(|&it| it != last)));
+    cell.run_ms(40_000);
+    let (running, in_touch) = (hosts_but(&cell, &[last]), hosts_but(&cell, &[last, apart]));
+    for &host in &running {
+        _ = cell.call(host, Call::GiveUp { host: last, given_up: true });
+    }
+    assert_eq!(remove(&mut cell, last, &in_touch), Err(Obstacle::Silent(vec![apart])));
+    assert!(remove(&mut cell, last, &running).is_err(), "the last log is given up");
+}
+
+#[test]
+fn a_host_that_has_been_removed_cannot_be_taken_back() {
+    let (mut cell, first, host) = (settled(4), NodeId(1), NodeId(4));
+    cell.call(first, Call::Decommission(format(), host)).unwrap();
+    cell.run_ms(8000);
+    let all = hosts_but(&cell, &[]);
+    remove(&mut cell, host, &all).unwrap();
+    let answer = cell.call(first, Call::GiveUp { host, given_up: false });
+    assert!(matches!(answer, Err(Refusal::Invalid(_))), "{answer:?}");
+}

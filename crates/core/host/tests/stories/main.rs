@@ -21,6 +21,7 @@ mod loading;
 mod lost_segments;
 mod many_keys;
 mod officials;
+mod orders;
 mod placement;
 mod reach;
 mod rejoining;

@@ -28,10 +28,14 @@ impl<'a> Group<'a> {
         groups.into_values().map(|views| Group { views })
     }
 
-    /// The view of the latest term, which is its leader's if it has one.
+    /// The view of the latest term, which is its leader's if it has one. Otherwise it is that of the replica
+    /// which most views of that term name, since one that has been replaced may not have heard of it.
     fn newest(&self) -> (NodeId, &'a GroupView) {
-        let rank = |view: &GroupView| (view.term, view.role == Role::Leader);
-        let newest = self.views.iter().max_by_key(|(_, view)| rank(view));
+        let newest = self.views.iter().max_by_key(|(host, view)| {
+            let of_its_term = self.views.values().filter(|it| it.term == view.term);
+            let naming = of_its_term.filter(|it| it.replicas.contains(host)).count();
+            (view.term, view.role == Role::Leader, naming)
+        });
         newest.map(|(&host, &view)| (host, view)).expect("a group is known from a view")
     }
 

@@ -21,6 +21,7 @@ mod tests;
 mod zones;
 
 pub use cells::Summarize;
+pub use ironfield_core_host::listed;
 pub use problem::{Problem, ProblemName};
 pub use report::{GetReport, NodeReport};
 
@@ -133,9 +134,4 @@ impl Rpc for CheckHealth {
             nodes: evidence.reports.into_iter().map(|report| report.status).collect(),
         })
     }
-}
-
-/// Writes ids as "1, 2, 3".
-pub fn listed(ids: &[NodeId]) -> String {
-    ids.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ")
 }

@@ -310,3 +310,11 @@ fn a_clock_that_is_over_a_minute_from_the_others_is_a_problem() {
     evidence.reports[0].unix_s = Some(-61);
     assert!(evidence.problems()[0].text.starts_with("The clock of node 1 is 61 s"));
 }
+
+#[test]
+fn a_leaderless_groups_members_are_not_those_that_a_replaced_replica_remembers() {
+    let (mut cell, members) = (sound_cell(), [1, 2, 4].map(NodeId));
+    group(&mut cell, 1).role = Role::Follower;
+    (1..=2).for_each(|host| group(&mut cell, host).replicas = members.into());
+    assert_eq!(cell.groups()[0].replicas, members);
+}

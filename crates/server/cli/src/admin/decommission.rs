@@ -1,6 +1,7 @@
 //! `ironfield admin decommission`, which waits for the cell to finish.
 
-use anyhow::{Result, bail};
+use super::outcome::IN_DOUBT;
+use anyhow::{Context, Result, bail};
 use ironfield_protocol::api::{Cluster, Decommission, DecommissionState, ProblemCode};
 use ironfield_protocol::{CellId, NodeId};
 use ironfield_server_api::{Client, ClientError};
@@ -36,8 +37,9 @@ pub async fn run(first: Client, cell: Option<CellId>, host: NodeId) -> Result<De
                 // To ask again would override an operator who takes the host back.
                 (method, said, answered_at) = (Method::GET, waits_for, Instant::now());
             }
-            Err(error) if !may_pass(&error) || answered_at.elapsed() > UNANSWERED_MAX => {
-                return Err(error.into());
+            Err(error) if !may_pass(&error) => return Err(error.into()),
+            Err(error) if answered_at.elapsed() > UNANSWERED_MAX => {
+                return Err(error).context(IN_DOUBT);
             }
             Err(_) => clients.rotate_left(1),
         }

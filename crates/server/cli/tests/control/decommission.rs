@@ -199,3 +199,25 @@ fn a_drain_that_waits_holds_a_host_back_until_the_dead_one_has_returned() {
     assert_eq!(lab.api(2).call("GET /readyz").status, 503);
     lab.run_ok(2, "admin drain 2 --wait");
 }
+
+#[test]
+fn a_lone_host_does_not_say_that_an_id_is_removed_when_a_new_host_may_have_it() {
+    let mut lab = a_cell_with(&[4]);
+    lab.run_ok(1, "admin decommission 4");
+    lab.await_error(4, "has been removed");
+    (1..=3).for_each(|host| lab.await_members(host, 3));
+    lab.kill(1);
+    wipe(&lab, 4);
+    let peer = lab.as_peer(2);
+    lab.server(4).arguments.push(peer);
+    lab.start(4);
+    until("the new host is ready", || {
+        lab.api(4).try_send("GET /readyz", None, vec![]).filter(|it| it.status == 200)
+    });
+    (2..=4).for_each(|host| lab.kill(host));
+    lab.start(1);
+    lab.await_problem(1, "Host 2");
+    for request in ["POST /v1/nodes/4", "GET /v1/nodes/4", "GET /v1/nodes/5"] {
+        assert_eq!(lab.api(1).call(&format!("{request}/decommission")).status, 503, "{request}");
+    }
+}

@@ -134,3 +134,44 @@ fn a_host_is_not_removed_while_the_other_hosts_of_its_groups_are_blank() {
     lab.kill(3);
     await_refusal(&lab, 3, "host 3 may");
 }
+
+#[test]
+fn neither_a_minority_nor_one_zone_gives_a_host_up() {
+    for (zones, down) in [("aaaaa", 3..=5), ("abcaa", 2..=3)] {
+        let flags = Vec::from_iter(zones.chars().map(|zone| format!("--zone={zone}")));
+        let mut lab = Lab::new(false).with_hosts([&flags[0], &flags[1], &flags[2]]);
+        for host in [4, 5] {
+            lab.plan(host, "host", &format!("{} {}", flags[host as usize - 1], lab.as_peer(1)));
+            lab.start(host);
+        }
+        lab.await_members(1, 5);
+        down.clone().for_each(|host| lab.kill(host));
+        let output = lab.run(1, "admin give-up 3");
+        assert!(!output.status.success() && text(&output).contains("nothing changed"), "{zones}");
+        down.for_each(|host| lab.start(host));
+        lab.await_members(1, 5);
+        assert!(text(&lab.run(1, "admin give-up 3 --undo")).contains("no operator has given"));
+    }
+}
+
+#[test]
+fn a_drained_host_is_not_said_to_be_safe_to_stop_once_its_groups_need_it() {
+    let mut lab = Lab::new(false).with_cell("");
+    let id = lab.api(1).create_running("live");
+    lab.run_ok(1, "admin drain 1 --wait");
+    lab.kill(2);
+    let turns = lab.api(3).status_once(id, |_| true).room.turns;
+    lab.api(3).status_once(id, |status| status.room.turns > turns + 10);
+
+    let mut command = std::process::Command::new(crate::lab::BINARY);
+    command.args(["admin", "drain", "1", "--wait", "--keys=keys"]).env("IRONFIELD_URL", lab.url(1));
+    let mut hook = lab.spawn(command, "hook");
+    let log = lab.path("hook.log");
+    let has_said = |words| std::fs::read_to_string(&log).unwrap().contains(words).then_some(());
+    until("it waits", || {
+        assert!(hook.is_running(), "the host would now be stopped");
+        has_said("would lose their majority")
+    });
+    lab.start(2);
+    until("it shows the cell, as it does on success", || has_said("Cell 0"));
+}
