@@ -17,6 +17,8 @@ In a match that has been held, the leader compares each claim with its last turn
 Such a player gets `Bye` `Ended`, which every SDK reports as a broken chain, and the status names its seat in `other_history`. The match is not cut off, or any loser could void it.
 A claim of a turn in doubt confirms nothing without its link.
 
+A match still plays on once every seat is back, even if none has a link. After a true power cut players usually have a turn in doubt, so refusing would cut most such matches off.
+
 ## Test
 
 `a_seat_that_comes_with_lost_turns_after_the_hold_is_sent_away_and_named_in_the_status`, `a_player_whose_link_leads_to_no_old_turn_is_reported_and_sent_away` and
