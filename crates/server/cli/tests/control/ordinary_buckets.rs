@@ -4,6 +4,7 @@ use crate::archive::{HASTY, follow, plan_s3, result_of, start_s3};
 use crate::archive_faults::archive_a_match;
 use crate::feed_gaps::catch_up;
 use crate::lab::{Lab, until};
+use crate::player::play;
 use crate::seaweed::{IN_BUCKET, Seaweed};
 use ironfield_protocol::api::FeedPage;
 use ironfield_protocol::api::ProblemCode::BadRequest;
@@ -140,10 +141,14 @@ fn a_bucket_that_is_emptied_across_a_restart_denies_nothing_and_one_order_accept
 #[test]
 fn a_batch_from_after_a_bucket_was_emptied_does_not_bring_its_mark_back() {
     let (lab, bucket) = cell_on_seaweed("");
-    let api = lab.api(1);
-    let ids = ["a", "b", "c"].map(|label| api.create_running(label));
+    let created = lab.api(1).create("k", serde_json::json!({ "spec": { "turn_hz": 50 } }));
     bucket.delete("cells/");
-    ids.iter().for_each(|id| drop(api.call(&format!("POST /v1/matches/{id}/end")).bytes()));
+    // A divergence is announced with no look at the mark.
+    created
+        .passes
+        .iter()
+        .zip([true, false])
+        .for_each(|(pass, is_honest)| drop(play(pass, is_honest)));
     (1..=3).for_each(|it| lab.await_problem(1, &format!("Host {it} does not find the cell's")));
     assert_eq!(bucket.keys("cells/0/mark"), [""; 0]);
 }

@@ -286,6 +286,8 @@ fn a_match_that_was_archived_long_after_its_end_is_found_for_as_long_as_it_is_ke
     });
     (1..=3).for_each(|host| lab.start(host));
     lab.await_members(2, 3);
+    // This outlasts the round in which each host learns how long the others keep replays.
+    (0..4).for_each(|_| assert_is_never_denied(&lab.api(2), "player=p7"));
     assert_eq!(labels(&lab.api(2), "player=p7"), ["old-7"]);
 }
 
