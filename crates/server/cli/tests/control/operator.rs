@@ -95,8 +95,9 @@ fn a_match_whose_other_two_hosts_are_lost_is_cut_off_and_the_feed_says_so() {
             |it: &FeedEvent| matches!(it, FeedEvent::CutOff { status, .. } if status.id == id);
         page.events.iter().any(is_told).then_some(())
     });
-    // The idempotency keys were on the same three hosts, and went with them.
-    assert_ne!(api.create_running("k"), id);
+    // The idempotency keys were on the same three hosts, and the one that is left has handed them on.
+    assert_eq!(api.create_running("k"), id);
+    assert_ne!(api.create_running("another key"), id);
     until("it can be removed", || lab.run(4, "admin remove 2").status.success().then_some(()));
 }
 
