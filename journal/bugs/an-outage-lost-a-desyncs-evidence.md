@@ -1,6 +1,6 @@
 # An outage of the archive lost a desync's evidence
 
-**State:** fixed, unless the leader changes too. **Found by:** an independent test of the archive.
+**State:** fixed, unless the host stops too. **Found by:** an independent test of the archive.
 
 ## How it showed
 
@@ -12,14 +12,16 @@ The match was retried more often than its evidence, so it was stored first and r
 
 ## Fix
 
-Evidence in hand is kept through any outage, and tried again as soon as its match is stored. The match is not released meanwhile, for up to ten more minutes.
+The host keeps trying for a day, whoever leads the match by then, and at once when the match is stored. A leader that holds evidence does not release its match, for up to ten more minutes.
 
-Evidence that the archive has refused is still only in the leader's memory. If that leader goes once the match has ended, no player is left to ask. A cure would have to replicate states of up to 64 MiB, and has not been built.
+A first fix left the retries with the sequencer, whose evidence any handover drops.
+
+The evidence is still only in one host's memory. If that host stops once the match has ended, no player is left to ask. A cure would have to replicate states of up to 64 MiB, and has not been built.
 
 ## Test
 
-`the_evidence_of_an_ended_match_outlasts_an_outage_of_the_archive`, `the_evidence_of_an_ended_match_outlasts_its_leader_in_an_outage_of_the_archive`.
+`the_evidence_of_an_ended_match_outlasts_an_outage_of_the_archive`, `the_evidence_of_an_ended_match_outlasts_a_handover_in_an_outage_of_the_archive`, `the_evidence_of_an_ended_match_outlasts_its_leader_in_an_outage_of_the_archive`.
 
 ## Cost
 
-Such a match stays on its replicas a little longer.
+Such a match stays on its replicas a little longer. In an outage a host holds up to 256 MiB of evidence, and one state more.

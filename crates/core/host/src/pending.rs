@@ -1,5 +1,7 @@
 //! The jobs that leaders have given to other threads, and the limits on their number.
 
+mod evidence;
+
 use crate::feeds::Page;
 use crate::ids::SegmentNumber;
 use crate::interface::{Job, SnapshotTask};
@@ -58,6 +60,7 @@ pub struct Pending {
     purposes: BTreeMap<u64, Purpose>,
     readers: BTreeMap<(MatchId, SegmentNumber), Vec<Page>>,
     archiving: BTreeSet<MatchId>,
+    pub evidence: evidence::EvidenceWrites,
     /// Whether the scans of old reports, which share a thread, wait for a read that has not returned.
     pub are_scans_stalled: bool,
 }

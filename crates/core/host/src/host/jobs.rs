@@ -44,7 +44,8 @@ impl Host {
                 }
             }
             Done::EvidenceArchived { task, ok } => {
-                if let Some(mut leading) = self.replicas.leading(task.room.group(), cx) {
+                cx.pending.evidence.finish(cx.now, task, ok);
+                if ok && let Some(mut leading) = self.replicas.leading(task.room.group(), cx) {
                     leading.on_evidence_archived(task, ok);
                 }
             }

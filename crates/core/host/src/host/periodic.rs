@@ -53,6 +53,7 @@ impl Host {
         self.report_status();
         self.tend_timelines();
         self.shed_uploads();
+        self.cx.pending.evidence.try_those_due(now, &mut self.cx.out);
         self.cx.failure_detector.follow(&self.cx.cell, now);
         self.found_key_group_if_unanimous();
         self.offer_sealed_keys();

@@ -1,6 +1,6 @@
 //! Takes the evidence of a divergence from a room to the archive.
 
-use crate::interface::{EvidenceTask, Job};
+use crate::interface::EvidenceTask;
 use crate::leader::state::Leading;
 use bytes::Bytes;
 use ironfield_core_room::{Evidence, EvidenceId};
@@ -19,9 +19,10 @@ impl Leading<'_> {
             Evidence::Parts(_) => Some(Bytes::new()),
             Evidence::State(stored, _) => self.cx.snapshots.get((room, stored.name)).cloned(),
         };
-        match packed {
-            Some(packed) => self.cx.out.job(Job::ArchiveEvidence { task, evidence, packed }),
-            None => self.on_evidence_archived(task, false),
+        let cx = &mut *self.cx;
+        let begin = |packed| cx.pending.evidence.begin(cx.now, task, evidence, packed, &mut cx.out);
+        if !packed.is_some_and(begin) {
+            self.on_evidence_archived(task, false);
         }
     }
 

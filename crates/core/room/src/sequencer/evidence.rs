@@ -232,9 +232,6 @@ impl Sequencer {
             collection.match_archived_at = now;
             // No more answers can come.
             collection.answers_close_at = collection.answers_close_at.min(now);
-            if collection.due != Time::NEVER {
-                collection.due = now;
-            }
         }
     }
 
