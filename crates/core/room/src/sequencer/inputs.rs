@@ -26,9 +26,11 @@ const SEQ_CLEARANCE: InputSeq = 2 * WINDOW_INPUTS as InputSeq;
 /// How many bytes of a turn may be inputs and announcements. The rest is for other events. A small match
 /// with no announcement needs no such limit.
 const SHARED_BYTES: usize = TURN_BYTES_MAX - 56 * 1024;
-// Each seat's share holds the longest input, whose header takes 9 bytes, so no seat waits for ever.
-const _: () = assert!(SHARED_BYTES / SEATS_MAX as usize >= INPUT_BYTES_MAX + 9);
-const _: () = assert!(crate::announcements::TURN_SHARE_BYTES <= SHARED_BYTES);
+/// The longest input, with its header.
+const ENCODED_MAX: usize = INPUT_BYTES_MAX + 9;
+// That fits in each seat's share, or else once beside the announcements, so no seat waits for ever.
+const _: () = assert!(SHARED_BYTES / SEATS_MAX as usize >= ENCODED_MAX);
+const _: () = assert!(crate::announcements::TURN_SHARE_BYTES + ENCODED_MAX <= SHARED_BYTES);
 
 #[derive(Debug)]
 pub(super) struct Inputs {
@@ -37,6 +39,8 @@ pub(super) struct Inputs {
     /// The seats whose queue is not empty.
     waiting: SeatSet,
     rate: Rate,
+    /// The last seat that was allowed an input longer than its share.
+    last_favoured: Option<Seat>,
 }
 
 /// The parameters of each seat's token bucket. Credit is counted in bytes times the turn rate, so
@@ -78,6 +82,7 @@ impl Inputs {
             queues: queues.collect(),
             waiting: SeatSet::EMPTY,
             rate,
+            last_favoured: None,
         }
     }
 
@@ -172,18 +177,46 @@ impl Inputs {
             return;
         }
         let sending = self.waiting.iter().filter(|&seat| !must_wait(seat)).collect();
-        let share = if self.is_large || announced_bytes > 0 {
-            self.share(sending, state.turns, SHARED_BYTES - announced_bytes)
+        let (left, mut favoured) = (SHARED_BYTES - announced_bytes, SeatSet::EMPTY);
+        let mut share = if self.is_large || announced_bytes > 0 {
+            self.share(sending, state.turns, left)
         } else {
             usize::MAX
         };
+        if share < ENCODED_MAX {
+            share = self.share(sending, state.turns, left - ENCODED_MAX);
+            favoured = self.favour(sending, state.turns, share);
+        }
         for seat in sending.iter() {
+            let share =
+                if favoured.contains(seat) { self.first_len(seat, state.turns) } else { share };
             let queue = &mut self.queues[seat.index()];
             queue.take(seat, self.rate, share, turn, state);
             if queue.inputs.is_empty() {
                 self.waiting.remove(seat);
             }
         }
+    }
+
+    fn first_len(&self, seat: Seat, turn: TurnNumber) -> usize {
+        let first = self.queues[seat.index()].due(seat, self.rate, turn).next();
+        first.map_or(0, |input| encoded_len(&input) as usize)
+    }
+
+    /// The seats whose next input is longer than the `share` pool theirs, with the room for one more input. Returns
+    /// those that may send it in this turn. The others come first in the next.
+    fn favour(&mut self, sending: SeatSet, turn: TurnNumber, share: usize) -> SeatSet {
+        let mut short =
+            Vec::from_iter(sending.iter().filter(|&it| self.first_len(it, turn) > share));
+        let served = short.partition_point(|&seat| Some(seat) <= self.last_favoured);
+        short.rotate_left(served);
+        let (mut pool, mut favoured) = (short.len() * share + ENCODED_MAX, SeatSet::EMPTY);
+        for seat in short {
+            let Some(rest) = pool.checked_sub(self.first_len(seat, turn)) else { break };
+            (pool, self.last_favoured) = (rest, Some(seat));
+            favoured.insert(seat);
+        }
+        favoured
     }
 
     /// The most bytes that one seat may put in this turn, which has so many `left`. What a seat leaves goes to the others.

@@ -1,8 +1,10 @@
 //! Matches of one seat, and of very many.
 
 use crate::table::*;
+use ironfield_core_room::{Announcement, Order};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::Action;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, SEATS_MAX, TURN_BYTES_MAX};
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{MatchSpec, Seat, SeatSet, TurnNumber};
@@ -51,6 +53,31 @@ fn a_full_turn_is_shared_equally_and_a_modest_seat_waits_for_nobody() {
     assert!(table.turns.iter().all(|turn| turn.len() <= TURN_BYTES_MAX));
     let of = |seat| inputs.iter().filter(move |it| it.1 == seat).map(|it| it.2);
     assert!((0..SEATS_MAX).all(|seat| of(seat).eq(1..=30)));
+}
+
+#[test]
+fn seats_take_turns_when_the_backend_leaves_each_less_than_one_input() {
+    for long_winded in [1, SEATS_MAX] {
+        let mut table =
+            Table::playing(MatchSpec { seat_bytes_per_s: 256 << 10, ..spec(SEATS_MAX) });
+        let mut keys = 0..;
+        for round in 0..2 {
+            for key in keys.by_ref().take(20) {
+                let (needs, announcement) =
+                    (Needs::met_by(Format::NEWEST).unwrap(), Announcement::Input(vec![7; 1024]));
+                table.order(Order::Announce { needs, key, announcement, vacancy: None }).unwrap();
+            }
+            for (seat, seq) in (0..SEATS_MAX).flat_map(|seat| (1..=12).map(move |seq| (seat, seq)))
+            {
+                let len = if seat < long_winded { INPUT_BYTES_MAX } else { 100 };
+                input(&mut table, seat, 12 * round + seq, len);
+            }
+            table.run(1);
+        }
+        assert!(table.turns.iter().all(|turn| turn.len() < TURN_BYTES_MAX - 45_000));
+        let inputs = table.inputs();
+        assert_eq!((0..SEATS_MAX).find(|&seat| inputs.iter().all(|it| it.1 != seat)), None);
+    }
 }
 
 #[test]
