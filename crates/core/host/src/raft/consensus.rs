@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::group::command::Command;
 use crate::ids::BatchNumber;
 use crate::raft::backoff::HandoverBackoff;
-use crate::raft::catch_up::LIVE_WINDOW;
+use crate::raft::catch_up::{LIVE_WINDOW, RecentSum};
 use crate::raft::election::ElectionTimer;
 use crate::raft::log::{Body, Entry, HardState, Log};
 use crate::raft::members::{Change, Members};
@@ -37,7 +37,7 @@ const QUORUM_RESPONSES: u32 = 3;
 /// health.
 const RESPONSIVE_FOR: Duration = QUORUM_TIMEOUT.checked_div(2).unwrap();
 
-/// A follower keeps up while it lacks no more than this many committed entries.
+/// A follower keeps up while it lacks no more than this many committed entries, or those of a quarter of a second.
 const KEEPING_UP_ENTRIES: u64 = 16;
 
 /// A host that should not lead stands this many steps later, so it wins only if nobody else can.
@@ -74,6 +74,8 @@ pub struct Consensus {
     timer: ElectionTimer,
     last_leader: Option<NodeId>,
     pub arrivals: Arrivals,
+    /// The entries that this replica has added as the leader.
+    new_entries: RecentSum,
     /// Whether the current or last election was a handover, which the old leader asked for.
     pub handed_over: bool,
     pub handover_backoff: HandoverBackoff,
@@ -120,6 +122,7 @@ impl Consensus {
             timer: ElectionTimer::new(cx.now, cx.config.failure_timeout),
             last_leader: None,
             arrivals: Arrivals::new(cx.now),
+            new_entries: RecentSum::default(),
             handed_over: false,
             handover_backoff: HandoverBackoff::default(),
             leading_since: None,
@@ -533,7 +536,7 @@ impl Consensus {
 
     /// Whether that follower is responsive and no more than a moment behind.
     pub fn keeps_up(&self, follower: NodeId, now: Time) -> bool {
-        self.has_saved(follower, self.committed().saturating_sub(KEEPING_UP_ENTRIES).max(1), now)
+        self.has_saved(follower, self.committed().saturating_sub(self.lag_allowed(now)).max(1), now)
     }
 
     /// The other members that do not keep up.
@@ -581,6 +584,7 @@ impl Consensus {
         let entries: Vec<_> = ready.entries().iter().map(Entry::from_raft).collect();
         if let Some(first) = entries.first() {
             self.arrivals.note(first.at.index, cx.now);
+            self.note_growth(&entries, cx);
         }
         if ready.must_sync() {
             self.newest_batch = cx.wal.append(self.group, self.log(), hard_state, &entries);

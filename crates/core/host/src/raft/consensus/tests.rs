@@ -416,6 +416,38 @@ fn a_follower_that_is_far_behind_is_sent_old_entries_a_few_at_a_time() {
     assert!(sent.len() < 2000, "{}", sent.len());
 }
 
+/// Plays a group that saves 500 entries and 5 MB a second, and whose follower 3 answers 60 ms late.
+#[test]
+fn a_distant_follower_of_a_busy_group_catches_up_and_then_keeps_up() {
+    let (mut rig, mut last) = (leader_with_a_straggler(), 2);
+    let mut answers = std::collections::VecDeque::new();
+    for ms in 0..6000 {
+        if ms % 2 == 0 {
+            let index = rig.consensus.propose(&Command::Records(&[0; 10_000]), &rig.cx).unwrap();
+            rig.settle();
+            rig.hear(2, saved_up_to(index));
+        }
+        rig.wait_ms(1);
+        for _ in rig.take(Kind::Heartbeat).into_iter().filter(|it| it.0 == 3) {
+            answers.push_back((ms + 60, message(Kind::HeartbeatHeard, 2, at(0, 0))));
+        }
+        for (_, append) in rig.take(Kind::Append).into_iter().filter(|it| it.0 == 3) {
+            let answer = if append.at.index > last {
+                RaftMessage { reject: Some(last), ..saved_up_to(append.at.index) }
+            } else {
+                last = last.max(append.at.index + append.entries.len() as u64);
+                saved_up_to(last)
+            };
+            answers.push_back((ms + 60, answer));
+        }
+        while let Some((_, answer)) = answers.pop_front_if(|it| it.0 <= ms) {
+            rig.hear(3, answer);
+        }
+        let behind = rig.consensus.committed() - last;
+        assert!(ms < 5000 || rig.consensus.keeps_up(NodeId(3), rig.cx.now), "{behind} behind");
+    }
+}
+
 #[test]
 fn old_entries_wait_for_another_groups_unless_the_follower_is_needed_for_a_majority() {
     for is_other_alive in [true, false] {
