@@ -171,10 +171,15 @@ test("on a phone every control is on the screen, and a swipe over the field scro
   const page = await openPage(t, link);
   await page.setViewportSize(PHONE);
   const fits = async (all: Locator) => {
-    await all.first().waitFor();
-    for (const each of await all.all()) {
-      const { x, width } = (await each.boundingBox())!;
-      assert.ok(x >= 0 && x + width <= PHONE.width - 12, `${await each.textContent()} is cut off`);
+    // All are measured in one step, since a list that refreshes may drop a row between two.
+    const boxes = await until("some are shown", async () => {
+      const boxes = await all.evaluateAll((found) =>
+        found.map((it) => ({ text: it.textContent, ...it.getBoundingClientRect().toJSON() })),
+      );
+      return boxes.length > 0 ? boxes : null;
+    });
+    for (const { text, x, width } of boxes) {
+      assert.ok(x >= 0 && width > 0 && x + width <= PHONE.width - 12, `${text} is cut off`);
     }
   };
   await follow(page, "Matches");

@@ -71,6 +71,7 @@ test("an official follows a desync to the part that differed, and its player pla
   await until("bob has reloaded", () => news().length >= 4);
   assert.deepEqual(news(), ["caught_up", "out_of_sync", "resyncing", "caught_up"]);
   await api.json(`/v1/matches/${id}/end`, {});
+  await until("every game has played the last turn", () => players.every((it) => it.client.isOver));
   const { room, result } = await api.match(id);
   assert.deepEqual(
     room.final_hashes.map(([, hash]) => hash),

@@ -1,11 +1,12 @@
 // Real `ironfield` processes on free ports and in a temporary folder, gone when the test ends.
 
 import { execFileSync, spawn, type ChildProcess } from "node:child_process";
+import { randomInt, randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { closeSync, mkdirSync, mkdtempSync, openSync, readFileSync, rmSync } from "node:fs";
 import http from "node:http";
 import https from "node:https";
-import { createServer, type AddressInfo } from "node:net";
+import { createServer, type ListenOptions, type Server } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
@@ -20,12 +21,17 @@ import type { MatchStatus } from "../../console/src/wire.js";
  */
 export const TIMEOUT_MS = 60_000;
 
+/** How much of each host's log a test prints if it fails. */
+const LOG_LINES_SHOWN = 60;
+
+const ROOT = fileURLToPath(new URL("../../..", import.meta.url));
+
 /** The path of a debug build of one of this checkout's Rust programs or examples. */
 export function program(name: string): string {
   // These are the targets that `cargo test` has built, if it ran first.
   const args = ["build", "--quiet", "--workspace", "--bins", "--examples"];
   const messages = execFileSync("cargo", [...args, "--message-format=json-render-diagnostics"], {
-    cwd: fileURLToPath(new URL("../../..", import.meta.url)),
+    cwd: ROOT,
     encoding: "utf8",
     maxBuffer: Infinity,
   });
@@ -53,10 +59,11 @@ export class Api {
     private readonly agent: http.Agent | false = false,
   ) {}
 
-  /** Asks again while the server says that this is safe. */
+  /** Asks until there is an answer. The key keeps a repeated request from making a second match. */
   async bytes(path: string, body?: object): Promise<Buffer> {
+    const key = randomUUID();
     const answer = await until(`${path} is answered`, async () => {
-      const answer = await this.request(path, body).catch(() => null);
+      const answer = await this.request(path, key, body).catch(() => null);
       return answer?.status === 503 ? null : answer;
     });
     if (answer.status >= 300) throw new Error(`${path}: ${answer.status} ${answer.bytes}`);
@@ -71,8 +78,12 @@ export class Api {
     return this.json(`/v1/matches/${id}`);
   }
 
-  private async request(path: string, body?: object) {
-    const headers = { authorization: `Bearer ${this.key}`, "content-type": "application/json" };
+  private async request(path: string, idempotencyKey: string, body?: object) {
+    const headers = {
+      authorization: `Bearer ${this.key}`,
+      "content-type": "application/json",
+      "idempotency-key": idempotencyKey,
+    };
     const options = { method: body ? "POST" : "GET", headers, ca: this.ca, agent: this.agent };
     const request = (this.ca ? https : http).request(this.url + path, options);
     const [response] = await once(request.end(body && JSON.stringify(body)), "response");
@@ -88,7 +99,7 @@ export interface Host {
   keyOf(scope: string): string;
 }
 
-/** Three hosts that speak only TLS: https, and wss. */
+/** Three hosts that speak only TLS: https, and wss. Their logs stay in target/web-logs. */
 export async function startHosts(t: TestContext, ...more: string[]): Promise<Host[]> {
   const [binary, folder] = [program("ironfield"), mkdtempSync(join(tmpdir(), "ironfield-web-"))];
   const keys = join(folder, "keys");
@@ -104,15 +115,27 @@ export async function startHosts(t: TestContext, ...more: string[]): Promise<Hos
   const peers = places.map((it) => `--peer=${it.id}@${it["peer-address"]}@${it.api}`);
   const markers = mkdtempSync("/dev/shm/ironfield-markers-");
   const env = { ...process.env, RUNTIME_DIRECTORY: markers };
+  const logs = join(ROOT, "target/web-logs", t.name.replace(/\W+/g, "-"));
+  mkdirSync(logs, { recursive: true });
   const hosts = places.map((place) => {
     const flags = { ...place, keys, data: join(folder, `host-${place.id}`), threads: 1 };
     const args = Object.entries(flags).map(([flag, value]) => `--${flag}=${value}`);
-    const process = spawn(binary, ["host", ...args, ...peers, ...more], { stdio: "ignore", env });
+    const log = openSync(join(logs, `host-${place.id}.log`), "w");
+    const process = spawn(binary, ["host", ...args, ...peers, ...more], {
+      stdio: ["ignore", log, log],
+      env,
+    });
+    closeSync(log);
     return { id: place.id, api: new Api(`https://${place.api}`, key, ca), process, keyOf };
   });
   t.after(async () => {
     await Promise.all(hosts.map((host) => stop(host.process, "SIGKILL")));
     for (const each of [folder, markers]) rmSync(each, { recursive: true });
+    for (const { id } of "passed" in t && t.passed ? [] : hosts) {
+      const log = join(logs, `host-${id}.log`);
+      const lines = readFileSync(log, "utf8").split("\n");
+      console.error(`The end of ${log}:\n${lines.slice(-LOG_LINES_SHOWN).join("\n")}`);
+    }
   });
   for (const host of hosts) await host.api.bytes("/readyz");
   return hosts;
@@ -151,10 +174,28 @@ export async function stop(child: ChildProcess, signal: NodeJS.Signals): Promise
   if (child.kill(signal)) await once(child, "exit");
 }
 
+/**
+ * Reserves addresses until this process ends, as crates/testing/loadtest/src/cluster/ports.rs does.
+ * The kernel gives no client a port this low, and an abstract socket locks out other tests.
+ */
 export async function freeAddresses(count: number): Promise<string[]> {
-  const servers = Array.from({ length: count }, () => createServer().listen(0, "127.0.0.1"));
-  await Promise.all(servers.map((server) => once(server, "listening")));
-  const ports = servers.map((server) => (server.address() as AddressInfo).port);
-  await Promise.all(servers.map((server) => once(server.close(), "close")));
-  return ports.map((port) => `127.0.0.1:${port}`);
+  const addresses: string[] = [];
+  while (addresses.length < count) {
+    const [host, port] = ["127.0.0.1", randomInt(10_000, 32_000)];
+    const lock = await listen({ path: `\0ironfield-port-${port}` });
+    const probe = lock && (await listen({ host, port }));
+    if (!probe) continue;
+    await once(probe.close(), "close");
+    addresses.push(`${host}:${port}`);
+  }
+  return addresses;
+}
+
+/** Returns `null` if the address is taken. */
+async function listen(address: ListenOptions): Promise<Server | null> {
+  const server = createServer().listen(address);
+  return once(server, "listening").then(
+    () => server.unref(),
+    (error: NodeJS.ErrnoException) => (error.code === "EADDRINUSE" ? null : Promise.reject(error)),
+  );
 }
