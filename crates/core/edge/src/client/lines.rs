@@ -16,6 +16,9 @@ use std::time::Duration;
 /// The most stalls that one player passes on between two samples. By then its minute is rough.
 const STALLS_PER_SAMPLE_MAX: u8 = 5;
 
+/// A new leader is told of the stalls that ended this recently. The old one may not have had or shared them.
+const STALLS_RETOLD_FOR_MS: u32 = 5000;
+
 /// What a transport knows of one connection.
 #[derive(Clone, Copy, Debug)]
 pub struct Reading {
@@ -33,8 +36,17 @@ pub struct Line {
     pub wants_pings: bool,
     pub lag_turns: u16,
     stalls: u8,
+    last_stalls: Vec<Reported>,
     packets: u32,
     lost: u16,
+}
+
+/// A stall, when it was reported, and whether this edge has a part in it.
+#[derive(Clone, Copy)]
+struct Reported {
+    at: Time,
+    stall: Stall,
+    left_late: bool,
 }
 
 /// What an edge keeps of all its lines.
@@ -95,7 +107,32 @@ impl Edge {
         let left_late = self.feeds[key].was_late_around(stall.turn)
             || self.lines.is_short_of_packets
             || self.advice.is_short_of_time(now);
+        let kept = &mut player.line.last_stalls;
+        kept.push(Reported { at: now, stall, left_late });
+        kept.drain(..kept.len().saturating_sub(STALLS_PER_SAMPLE_MAX.into()));
         self.tell_leader(key, |needs, feed| ToHost::Stall { needs, feed, seat, stall, left_late });
+    }
+
+    /// Tells a leader that has just opened the feed of its players' recent stalls. A timeline lists each once.
+    pub(crate) fn retell_stalls(&mut self, now: Time, key: FeedKey) {
+        for id in Vec::from_iter(self.feeds[key].players()) {
+            let client = self.conns.get_mut_quietly(id).and_then(|conn| conn.client());
+            let Some(player) = client.and_then(|it| it.role.player()) else { continue };
+            let seat = player.seat;
+            for Reported { at, mut stall, left_late } in player.line.last_stalls.clone() {
+                let since_ms = (now - at).as_millis().try_into().unwrap_or(u32::MAX);
+                stall.ago_ms = stall.ago_ms.saturating_add(since_ms);
+                if stall.ago_ms < STALLS_RETOLD_FOR_MS {
+                    self.tell_leader(key, |needs, feed| ToHost::Stall {
+                        needs,
+                        feed,
+                        seat,
+                        stall,
+                        left_late,
+                    });
+                }
+            }
+        }
     }
 
     /// Reports a stall that this edge has seen, for the feed's players that report none themselves.

@@ -245,6 +245,7 @@ impl Edge {
                 self.welcome(now, conn, 0);
             }
         }
+        self.retell_stalls(now, key);
     }
 
     fn on_closed(&mut self, now: Time, key: FeedKey, why: FeedCloseReason) {

@@ -82,3 +82,16 @@ fn a_sample_has_the_loss_since_the_last_though_the_counts_wrap_or_fall() {
     });
     assert_eq!(lost[3..], [10, 0, 3]);
 }
+
+#[test]
+fn a_stall_that_was_told_to_a_deposed_leader_reaches_the_next_with_its_age() {
+    let (mut rig, new, _) = new_and_old();
+    aside(&mut rig, new, Aside::Stall(Stall { turn: 1, wait_ms: 300, ago_ms: 9000 }));
+    aside(&mut rig, new, Aside::Stall(Stall { turn: 4, wait_ms: 3500, ago_ms: 50 }));
+    rig.play(1);
+    rig.elect(1);
+    rig.play(2);
+    let stall = |it| if let ToHost::Stall { stall, .. } = it { Some(stall) } else { None };
+    let told = Vec::from_iter(rig.hosts[1].received().into_iter().filter_map(stall));
+    assert!(matches!(told[..], [Stall { turn: 4, wait_ms: 3500, ago_ms: 150..350 }]), "{told:?}");
+}
