@@ -5,6 +5,8 @@ import { storedKey } from "./key.js";
 /** The timeout of a request. Without one, a request to a frozen host would never finish. */
 const ANSWER_MS_MAX = { GET: 10_000, POST: 30_000 };
 
+type Headers = Record<string, string>;
+
 export class ApiError extends Error {
   constructor(
     readonly status: number,
@@ -19,9 +21,19 @@ export async function get<T>(path: string, query: Record<string, string> = {}): 
   return (await request("GET", given.size > 0 ? `${path}?${given}` : path)).json();
 }
 
-export async function post<T>(path: string, body: object = {}): Promise<T> {
-  const text = await (await request("POST", path, JSON.stringify(body))).text();
+export async function post<T>(path: string, body: object = {}, headers: Headers = {}): Promise<T> {
+  const text = await (await request("POST", path, JSON.stringify(body), headers)).text();
   return JSON.parse(text || "null");
+}
+
+/** Creates something once: until this succeeds, the same request has the same idempotency key. */
+export async function create<T>(path: string, body: object): Promise<T> {
+  const item = `ironfield-create-${path}-${JSON.stringify(body)}`;
+  const key = sessionStorage.getItem(item) ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
+  sessionStorage.setItem(item, key);
+  const created = await post<T>(path, body, { "idempotency-key": key });
+  sessionStorage.removeItem(item);
+  return created;
 }
 
 export async function download(path: string): Promise<Uint8Array<ArrayBuffer>> {
@@ -37,16 +49,20 @@ export async function saveAs(path: string, name: string): Promise<void> {
 
 /** Throws unless the server accepts `key`. */
 export async function checkKey(key: string): Promise<void> {
-  await request("GET", "/v1/cluster", undefined, key);
+  await request("GET", "/v1/cluster", undefined, { authorization: `Bearer ${key}` });
 }
 
 async function request(
   method: "GET" | "POST",
   path: string,
   body?: string,
-  key = storedKey(),
+  more: Headers = {},
 ): Promise<Response> {
-  const headers = { authorization: `Bearer ${key}`, "content-type": "application/json" };
+  const headers = {
+    authorization: `Bearer ${storedKey()}`,
+    "content-type": "application/json",
+    ...more,
+  };
   const timeout = new AbortController();
   const timer = setTimeout(() => timeout.abort(), ANSWER_MS_MAX[method]);
   const response = await fetch(path, { method, headers, body, signal: timeout.signal })

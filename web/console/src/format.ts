@@ -1,5 +1,6 @@
 // Formats numbers, times and ids for display.
 
+import { parseMatchId } from "./pasted.js";
 import type { SeatSet } from "./wire.js";
 
 export function count(value: number): string {
@@ -73,6 +74,8 @@ export function matchName(match: { id: string; label: string }): string {
 
 /** What to ask the servers for. They know an unlabelled match by its id, and not by its name. */
 export function searchFor(typed: string): string {
+  const whole = parseMatchId(typed);
+  if (typeof whole === "string") return whole;
   return typed.trim().replace(/^(?:match )?([0-9a-f]{8,})$/i, (_, id: string) => id.toLowerCase());
 }
 

@@ -18,7 +18,8 @@ export function setKey(key: string): void {
 
 export function dropKey(problem?: Error): void {
   keyProblem = problem;
-  sessionStorage.removeItem(KEY_ITEM);
+  // Players' passes go with it.
+  sessionStorage.clear();
   dispatchEvent(new Event("keychange"));
 }
 

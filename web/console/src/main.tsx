@@ -97,6 +97,8 @@ function Page({ route: { section, id, view, turn } }: { route: Route }) {
       return <OverviewPage />;
     case "matches":
       if (!id) return <MatchesPage />;
+      if (view === "divergences" && !/^\d+$/.test(turn ?? ""))
+        return <Empty title="That is not a turn's number" />;
       if (view === "divergences") return <DivergencePage id={id} turn={Number(turn)} />;
       return view === "watch" ? <LivePage watch={id} /> : <MatchPage id={id} />;
     case "replays":

@@ -16,6 +16,10 @@ export type Phase = (typeof PHASES)[number];
 /** Whether a match will never have another turn, and so has a replay. */
 export const isOver = (phase: Phase): boolean => phase === "ended" || phase === "cut_off";
 
+/** Whether a match was ended so as to go on as a fork. Its result decides nothing. */
+export const isSuspended = (match: MatchStatus): boolean =>
+  match.suspended && match.room.phase === "ended";
+
 export const cellOf = (matchId: string): number => parseInt(matchId.slice(0, 4), 16);
 export const groupOf = (matchId: string): string => matchId.slice(4, 16);
 
@@ -83,6 +87,7 @@ export interface SeatResult {
   outcome: string | null;
   removed: boolean;
   open: boolean;
+  pass_generation: number;
   occupants: { player: string | null; from_turn: number | null; exit: string | null }[];
 }
 
@@ -107,6 +112,7 @@ export interface MatchPage {
   next: string | null;
   unreachable: number[];
   unreachable_cells: number[];
+  leaderless_groups: number;
 }
 
 export interface Cluster {

@@ -20,7 +20,7 @@ import { Badge, Card, Empty, Facts, Heading, PhaseBadge, Problem } from "../part
 import { Events, FieldCanvas, Scores } from "../parts/battle.js";
 import { MatchFaults } from "../parts/dev.js";
 import { OtherGame } from "../parts/other-game.js";
-import type { MatchStatus, Phase } from "../wire.js";
+import { isOver, type MatchStatus } from "../wire.js";
 import { EndMatch, useMatch, useStandsStill } from "./match.js";
 
 /**
@@ -54,13 +54,19 @@ async function seatAgainstBots(): Promise<Pass> {
 
 const STATE_TONES = { joining: "info", live: "good", reconnecting: "warn", ended: "idle" } as const;
 
-function State({ live: { state, pass }, phase }: { live: LiveMatch; phase?: Phase }) {
+function State({ live: { state, pass }, match }: { live: LiveMatch; match?: MatchStatus }) {
+  const phase = match?.room.phase;
   const standsStill = useStandsStill(pass.match_id);
   if (state instanceof Error) return null;
   if (standsStill && state !== "ended") return <Badge tone="bad">Standing still</Badge>;
-  if (state === "live" && !phase) return null;
-  if (state === "live" && (phase === "loading" || phase === "waiting" || phase === "paused")) {
-    return <PhaseBadge phase={phase} />;
+  if (state === "live" && !match) return null;
+  if (state === "ended" && match && isOver(match.room.phase)) return <PhaseBadge match={match} />;
+  if (
+    state === "live" &&
+    match &&
+    (phase === "loading" || phase === "waiting" || phase === "paused")
+  ) {
+    return <PhaseBadge match={match} />;
   }
   return <Badge tone={STATE_TONES[state]}>{sentence(state)}</Badge>;
 }
@@ -74,7 +80,7 @@ function Live({ live }: { live: LiveMatch }) {
   const title = (
     <>
       {match ? matchName(match) : "Match"}
-      <State live={live} phase={match?.room.phase} />
+      <State live={live} match={match} />
     </>
   );
   return (

@@ -29,6 +29,7 @@ const REFRESH_MS = 1000;
 const LAG_S_FULL = 5;
 /** A client may hold a report this long, to send it along with an input. */
 const PROMPT_TURNS = 10;
+const TONES_BY_TROUBLE: Tone[] = ["bad", "warn", "idle", "good"];
 
 export function useMatch(id: string) {
   return useFetched(() => get<MatchStatus>(`/v1/matches/${id}`), [id], REFRESH_MS);
@@ -65,7 +66,7 @@ export function MatchPage({ id }: { id: string }) {
   const title = (
     <>
       {matchName(match)}{" "}
-      {standsStill ? <Badge tone="bad">Standing still</Badge> : <PhaseBadge phase={room.phase} />}
+      {standsStill ? <Badge tone="bad">Standing still</Badge> : <PhaseBadge match={match} />}
     </>
   );
   return (
@@ -203,8 +204,15 @@ export function presenceOf(seat: SeatStatus, phase: Phase) {
 }
 
 /** Seats report only every few turns, so lag counts from when the next report was due. */
-function lagSeconds({ room, spec }: MatchStatus, seat: SeatStatus): number {
-  const reportDue = seat.reported_turn === null ? 0 : seat.reported_turn + spec.hash_every_turns;
+function lagSeconds({ room, spec, result, parent }: MatchStatus, index: number): number | null {
+  const { presence, reported_turn } = room.seats[index]!;
+  if (["open", "left", "expected"].includes(presence) || spec.hash_every_turns === 0) return null;
+  if (room.phase === "loading" || room.phase === "waiting") return null;
+  const cameAt = Math.max(
+    parent?.turns ?? 0,
+    result?.seats[index]?.occupants.at(-1)?.from_turn ?? 0,
+  );
+  const reportDue = Math.max(reported_turn ?? 0, cameAt) + spec.hash_every_turns;
   return Math.max(0, room.turns - 1 - reportDue - PROMPT_TURNS) / spec.turn_hz;
 }
 
@@ -213,14 +221,16 @@ function Seats({ match }: { match: MatchStatus }) {
   const ended = isOver(room.phase);
   // Among many seats, those in trouble come first.
   const seats = [...room.seats.entries()];
-  const isWell = ([, seat]: [number, SeatStatus]) =>
-    +(presenceOf(seat, room.phase).tone === "good");
-  if (seats.length > SEATS_LISTED) seats.sort((a, b) => isWell(a) - isWell(b));
+  const rank = ([, seat]: [number, SeatStatus]) =>
+    seat.presence === "open"
+      ? TONES_BY_TROUBLE.length
+      : TONES_BY_TROUBLE.indexOf(presenceOf(seat, room.phase).tone);
+  if (seats.length > SEATS_LISTED) seats.sort((a, b) => rank(a) - rank(b));
   return (
     <Card title="Seats" note={!ended && "lag is how long a seat's next hash is overdue"}>
       <Table columns={["Seat", "State", ended ? "Final hash" : "Lag", "#Last hash at turn"]} capped>
         {seats.map(([index, seat]) => {
-          const [{ tone, words }, lag] = [presenceOf(seat, room.phase), lagSeconds(match, seat)];
+          const [{ tone, words }, lag] = [presenceOf(seat, room.phase), lagSeconds(match, index)];
           return (
             <tr key={index}>
               <td>
@@ -231,7 +241,7 @@ function Seats({ match }: { match: MatchStatus }) {
               </td>
               {ended ? (
                 <td class="mono">{new Map(room.final_hashes).get(index) ?? "–"}</td>
-              ) : seat.presence === "open" || seat.presence === "left" ? (
+              ) : lag === null ? (
                 <td class="lag">–</td>
               ) : (
                 <td class="lag">

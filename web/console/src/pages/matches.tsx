@@ -53,6 +53,7 @@ function Pages({ search, phase, cursors, setCursors }: Position) {
   const { value: page, error } = useFetched(load, [after], REFRESH_MS);
   if (!page) return <Problem error={error} />;
   const next = page.next === after ? null : page.next;
+  const gaps = page.unreachable_cells.length + page.unreachable.length + page.leaderless_groups;
   return (
     <>
       <Problem error={error} />
@@ -66,9 +67,17 @@ function Pages({ search, phase, cursors, setCursors }: Position) {
           Host {page.unreachable.join(", ")} did not answer. Matches led there may be missing.
         </div>
       )}
+      {page.leaderless_groups > 0 && (
+        <div class="notice warn">
+          The matches of {plural(page.leaderless_groups, "group")} with no leader just now are
+          missing.
+        </div>
+      )}
       <Card>
         {page.matches.length > 0 ? (
           <MatchTable matches={page.matches} />
+        ) : gaps > 0 || error ? (
+          <Empty title="None can be listed just now" />
         ) : search || phase || after ? (
           <Empty title="No match fits">
             {search.length === 32 && <a href={`#/matches/${search}`}>Look in the archive</a>}
@@ -91,7 +100,13 @@ function Pages({ search, phase, cursors, setCursors }: Position) {
 const REQUESTS_PER_PAGE_MAX = 16;
 
 async function loadPage(search: string, phase: string, after: string): Promise<MatchPage> {
-  const page: MatchPage = { matches: [], next: after, unreachable: [], unreachable_cells: [] };
+  const page: MatchPage = {
+    matches: [],
+    next: after,
+    unreachable: [],
+    unreachable_cells: [],
+    leaderless_groups: 0,
+  };
   for (let asked = 0; asked < REQUESTS_PER_PAGE_MAX; asked++) {
     // One more than fits shows whether there is a next page.
     const missing = PAGE_ROWS + 1 - page.matches.length;
@@ -101,6 +116,7 @@ async function loadPage(search: string, phase: string, after: string): Promise<M
     page.matches.push(...more.matches);
     page.unreachable = [...new Set([...page.unreachable, ...more.unreachable])];
     page.unreachable_cells = [...new Set([...page.unreachable_cells, ...more.unreachable_cells])];
+    page.leaderless_groups = Math.max(page.leaderless_groups, more.leaderless_groups);
     page.next = more.next;
   }
   if (page.matches.splice(PAGE_ROWS).length > 0) page.next = page.matches.at(-1)!.id;
@@ -134,7 +150,7 @@ export function MatchTable({ matches }: { matches: MatchStatus[] }) {
             </td>
             <td class="mono dim">{match.id}</td>
             <td>
-              <PhaseBadge phase={room.phase} />
+              <PhaseBadge match={{ room, ...match }} />
               {room.divergences.length > 0 && <Badge tone="bad">Diverged</Badge>}
             </td>
             <td>

@@ -5,7 +5,6 @@ import { clock, date, matchName, searchFor } from "../format.js";
 import { useFetched, usePageParameters, useSettled } from "../hooks.js";
 import { Badge, Card, Empty, Heading, PhaseBadge, Problem, Table } from "../parts/basics.js";
 import { Pager, pagingIn, type Paging } from "../parts/pager.js";
-import { parseMatchId } from "../pasted.js";
 import type { MatchStatus, SearchPage } from "../wire.js";
 
 const PAGE_ROWS = 25;
@@ -20,8 +19,7 @@ export function ReplaysPage() {
       change({ [name]: event.currentTarget.value, after: "" }),
   });
   const [typed, first, last] = [field("search"), field("from"), field("to")];
-  const id = parseMatchId(typed.value);
-  const search = useSettled(id instanceof Error ? searchFor(typed.value) : id);
+  const search = useSettled(searchFor(typed.value));
   const filter = {
     search,
     from: unixS(first.value, "00:00:00"),
@@ -80,6 +78,8 @@ function Pages({ filter, ...paging }: { filter: Filter } & Paging) {
           <ReplayTable matches={page.matches} />
         ) : next ? (
           <Empty title="None found so far">Next searches further back.</Empty>
+        ) : page.incomplete_cells.length > 0 && !Object.values(filter).some(Boolean) ? (
+          <Empty title="None can be listed just now" />
         ) : cursor || Object.values(filter).some(Boolean) ? (
           <Empty title="No replay fits">
             <a href={`#/matches?${new URLSearchParams({ search: filter.search })}`}>
@@ -115,7 +115,7 @@ function ReplayTable({ matches }: { matches: MatchStatus[] }) {
             </td>
             <td>
               {date(match.result?.ended_unix_s ?? match.result?.created_unix_s)}{" "}
-              {match.cut_off && <PhaseBadge phase={match.room.phase} />}
+              {(match.cut_off || match.suspended) && <PhaseBadge match={match} />}
               {match.room.divergences.length > 0 && <Badge tone="bad">Diverged</Badge>}
             </td>
             <td class="number">{clock(match.room.turns / match.spec.turn_hz)}</td>

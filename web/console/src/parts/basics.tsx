@@ -4,7 +4,7 @@ import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { sentence } from "../format.js";
 import { seatColour } from "../../../game/view/palette.js";
-import type { Phase } from "../wire.js";
+import { isSuspended, type MatchStatus, type Phase } from "../wire.js";
 
 type Children = { children?: ComponentChildren };
 export type Tone = "good" | "warn" | "bad" | "info" | "idle";
@@ -102,7 +102,9 @@ const PHASE_TONES: Record<Phase, Tone> = {
   cut_off: "bad",
 };
 
-export function PhaseBadge({ phase }: { phase: Phase }) {
+export function PhaseBadge({ match }: { match: MatchStatus }) {
+  if (isSuspended(match)) return <Badge tone="warn">Suspended</Badge>;
+  const { phase } = match.room;
   return <Badge tone={PHASE_TONES[phase]}>{sentence(phase)}</Badge>;
 }
 
@@ -146,6 +148,9 @@ export function Problem({ error }: { error?: Error }) {
   );
 }
 
+/** A button may turn into its opposite, so it ignores clicks for this long after its action too. */
+const SETTLE_MS = 1000;
+
 /**
  * A button for an asynchronous action, which reports a failure. It ignores clicks while the action
  * runs, but is not `disabled`, since that would take the focus from it.
@@ -158,7 +163,7 @@ export function Action(props: { run: () => Promise<unknown>; class?: string } & 
     props
       .run()
       .catch((error: Error) => alert(sentence(error.message)))
-      .finally(() => setBusy(false));
+      .finally(() => setTimeout(() => setBusy(false), SETTLE_MS));
   };
   return (
     <button class={props.class} aria-disabled={busy} onClick={click}>

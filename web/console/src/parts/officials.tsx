@@ -1,11 +1,12 @@
 // An official's controls on a match's page, and the card that shows the players and the result.
 
-import { useState } from "preact/hooks";
+import type { Pass } from "ironfield";
 import { post } from "../api.js";
 import { useMayManageMatches } from "../cell.js";
 import { count, matchName, sentence, date } from "../format.js";
-import type { Agreement, MatchStatus, SeatResult } from "../wire.js";
-import { Action, Badge, Card, Facts, SeatName, Table, type Tone } from "./basics.js";
+import { keepPasses, validPasses } from "../passes.js";
+import { isSuspended, type Agreement, type MatchStatus, type SeatResult } from "../wire.js";
+import { Action, Badge, Card, Facts, PhaseBadge, SeatName, Table, type Tone } from "./basics.js";
 
 const AGREEMENT_TONES: Record<Agreement, Tone> = {
   agreed: "good",
@@ -31,7 +32,6 @@ export function StartOrPause({ match: { id, room } }: { match: MatchStatus }) {
 }
 
 export function Players({ match }: { match: MatchStatus }) {
-  const [reissued, setReissued] = useState<{ seat: number } | null>(null);
   const mayManage = useMayManageMatches();
   const { id, result, room } = match;
   if (!result) return null;
@@ -45,23 +45,30 @@ export function Players({ match }: { match: MatchStatus }) {
     const question =
       order === "assign"
         ? `What is the id of seat ${seat}'s new player?`
-        : `Seat ${seat}'s pass will stop working. What is its player's id from now on?`;
+        : `Seat ${seat}'s pass will stop working, and snapshots that rest on its word will be withdrawn. What is its player's id from now on?`;
     const player = prompt(question, (order === "reissue" && result.seats[seat]?.player) || "");
     if (player === null) return;
     const path = `/v1/matches/${id}/seats/${seat}/${order}`;
-    setReissued((await post<{ pass: { seat: number } }>(path, player ? { player } : {})).pass);
+    const { status, pass } = await post<{ status: MatchStatus; pass: Pass }>(
+      path,
+      player ? { player } : {},
+    );
+    keepPasses(status, [pass]);
   };
-  const { agreement } = result;
+  const agreement = isSuspended(match) ? null : result.agreement;
   const note = agreement && <Badge tone={AGREEMENT_TONES[agreement]}>{sentence(agreement)}</Badge>;
   return (
-    <Card title={isOver ? "Result" : "Players"} note={note}>
+    <Card
+      title={isOver ? "Result" : "Players"}
+      note={isSuspended(match) ? <PhaseBadge match={match} /> : note}
+    >
       <Table columns={["Seat", "Player", "Outcome", ...(hasOrders ? ["Orders"] : [])]} capped>
         {result.seats.map((seat, index) => (
           <tr key={index}>
             <td>
               <SeatName seat={index} />
             </td>
-            <td>
+            <td class="wraps">
               <Occupants seat={seat} />
             </td>
             <td class={seat.outcome === null ? "" : "mono"}>{describeOutcome(seat)}</td>
@@ -88,16 +95,22 @@ export function Players({ match }: { match: MatchStatus }) {
           <span>{AGREEMENT_ADVICE[agreement]}</span>
         </footer>
       )}
-      {reissued && hasOrders && !result.seats[reissued.seat]?.removed && (
-        <label class="pass">
-          Give this pass to the player of seat {reissued.seat}
-          <input
-            readOnly
-            value={JSON.stringify(reissued)}
-            onFocus={(e) => e.currentTarget.select()}
-          />
-        </label>
+      {isSuspended(match) && (
+        <footer>
+          <span>This result decides nothing. To go on, fork it.</span>
+        </footer>
       )}
+      {hasOrders &&
+        validPasses(match).map((pass) => (
+          <label class="pass" key={pass.seat}>
+            Give this pass to the player of seat {pass.seat}
+            <input
+              readOnly
+              value={JSON.stringify(pass)}
+              onFocus={(e) => e.currentTarget.select()}
+            />
+          </label>
+        ))}
     </Card>
   );
 }

@@ -1,7 +1,7 @@
 // How the cell's players are doing, and how many more it could take.
 
 import { useCell } from "../cell.js";
-import { count, plural } from "../format.js";
+import { count, hostList, plural } from "../format.js";
 import { Card, Metric, type Tone } from "./basics.js";
 
 /** The `busy_ratio` at which a cell refuses new matches. */
@@ -18,6 +18,14 @@ export function PlayMetrics() {
   const headroom = hosts < HOSTS_MIN ? 0 : free;
   const rough = `${count(play.rough_minutes)} of ${count(play.player_minutes)} rough in 5 min`;
   const blame = play.rough_minutes > 0 ? `, ${count(play.rough_by_servers)} by the servers` : "";
+  // Each host counts the minutes of the matches that it leads.
+  const silent = nodes
+    .filter((it) => it.info.peer_address && it.state === "unreachable")
+    .map((it) => it.info.id);
+  const gap =
+    silent.length > 0
+      ? `; what ${silent.length > 1 ? "hosts" : "host"} ${hostList(silent)} counted is missing`
+      : "";
   return (
     <div class="columns four play">
       <Card>
@@ -25,8 +33,8 @@ export function PlayMetrics() {
           name="Smooth player-minutes"
           note={
             smooth === null
-              ? "no play in 5 min"
-              : rough + blame + (standing > 0 ? "; a standstill counts once it ends" : "")
+              ? "no play in 5 min" + gap
+              : rough + blame + gap + (standing > 0 ? "; a standstill counts once it ends" : "")
           }
         >
           <Share share={smooth} good={standing > 0 ? Infinity : 0.99} fair={0.95} digits={1} />

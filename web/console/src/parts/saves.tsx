@@ -1,9 +1,11 @@
 // The controls that suspend and fork a match, and the card that links it to its parent and its forks.
 
-import { get, post } from "../api.js";
+import type { Pass } from "ironfield";
+import { create, get, post } from "../api.js";
 import { useMayManageMatches } from "../cell.js";
 import { count, matchName, shortId } from "../format.js";
 import { useFetched } from "../hooks.js";
+import { keepPasses } from "../passes.js";
 import type { MatchStatus, Relative } from "../wire.js";
 import { Action, Card, Table } from "./basics.js";
 
@@ -26,7 +28,9 @@ export function ForkMatch({ match }: { match: MatchStatus }) {
     if (answer === undefined) return;
     if (!/^\d*$/.test(answer)) throw new Error("the turns must be a whole number");
     const body = answer ? { turns: Number(answer) } : {};
-    const { status } = await post<{ status: MatchStatus }>(`/v1/matches/${match.id}/fork`, body);
+    const path = `/v1/matches/${match.id}/fork`;
+    const { status, passes } = await create<{ status: MatchStatus; passes: Pass[] }>(path, body);
+    keepPasses(status, passes);
     location.hash = `#/matches/${status.id}`;
   };
   return <Action run={fork}>Fork</Action>;

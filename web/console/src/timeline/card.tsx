@@ -4,8 +4,8 @@ import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { ApiError, get } from "../api.js";
 import { count, plural, SEATS_LISTED, sum } from "../format.js";
-import { useFetched } from "../hooks.js";
-import { Badge, Card, Empty, SeatName, Table } from "../parts/basics.js";
+import { useFetched, useUnchangedFor } from "../hooks.js";
+import { Badge, Card, Empty, SeatName, Table, type Tone } from "../parts/basics.js";
 import { isOver, type MatchStatus } from "../wire.js";
 import { duration, roomFindings, seatFindings, timeOfDay, TRANSPORTS } from "./findings.js";
 import { SAMPLE_MS, usualRoundTripMs, type Finding } from "./findings.js";
@@ -13,12 +13,23 @@ import { lengthMs, type Connection, type Period, type SeatTimeline } from "./wir
 import type { Span, Stall, Timeline } from "./wire.js";
 
 const REFRESH_MS = 5000;
+/** The status of a match that is playing shows a new turn more often than this. */
+const STILL_AFTER_MS = 2200;
 const FINDINGS_LISTED = 6;
 /** The least round trip, and the loss, at which a bar fills its track. */
 const FULL_ROUND_TRIP_MS = 100;
 const FULL_LOSS_PERCENT = 20;
 
 const CAUSES = { room: "the whole match", edge: "the edge", player: "line or device" };
+
+/** What is said when there are no findings. */
+const VERDICTS = {
+  Smooth: ["good", "Nobody waited for a turn, and no game fell behind."],
+  "No play": ["idle", "No player has been measured."],
+  "No such player": ["idle", "No seat or player of this match fits the filter."],
+  "No verdict yet": ["idle", "The match's next turn has not been seen."],
+} satisfies Record<string, [Tone, string]>;
+type Verdict = keyof typeof VERDICTS;
 
 /** The part of a track that a time takes up. */
 type Place = (period: Period) => { left: string; width: string };
@@ -27,8 +38,13 @@ type Place = (period: Period) => { left: string; width: string };
 export function TimelineCard({ id, match }: { id: string; match?: MatchStatus }) {
   const isLive = !match || !isOver(match.room.phase);
   const load = () => get<Timeline>(`/v1/matches/${id}/timeline`);
-  const { value, error } = useFetched(load, [id, isLive], isLive ? REFRESH_MS : undefined);
-  if (value) return <Loaded timeline={value} match={match} />;
+  const isInDoubt = useMayBeFrozen(match);
+  const { value, error } = useFetched(
+    load,
+    [id, isLive, isInDoubt],
+    isLive ? REFRESH_MS : undefined,
+  );
+  if (value) return <Loaded timeline={value} match={match} isInDoubt={isInDoubt} />;
   if (!match || !error) return null;
   const isAbsent = error instanceof ApiError && error.status === 404;
   return (
@@ -38,7 +54,22 @@ export function TimelineCard({ id, match }: { id: string; match?: MatchStatus })
   );
 }
 
-function Loaded({ timeline, match }: { timeline: Timeline; match?: MatchStatus }) {
+/** Whether a match that should have turns is not seen to. A timeline shows a freeze only some seconds later. */
+function useMayBeFrozen(match?: MatchStatus): boolean {
+  const [first] = useState(match?.room.turns);
+  const isStill = useUnchangedFor(match?.room.turns, STILL_AFTER_MS);
+  return !match || (match.room.phase === "playing" && (isStill || match.room.turns === first));
+}
+
+function Loaded({
+  timeline,
+  match,
+  isInDoubt,
+}: {
+  timeline: Timeline;
+  match?: MatchStatus;
+  isInDoubt: boolean;
+}) {
   const [wanted, setWanted] = useState("");
   const periodMs = match ? 1000 / match.spec.turn_hz : 0;
   const all = timeline.seats.map((line, seat) => {
@@ -70,9 +101,16 @@ function Loaded({ timeline, match }: { timeline: Timeline; match?: MatchStatus }
   });
   const roundTrips = shown.flatMap((it) => it.line.spans.map((span) => span.round_trip_ms ?? 0));
   const fullMs = Math.max(FULL_ROUND_TRIP_MS, ...roundTrips);
+  let verdict: Verdict = seats.some((it) => it.line.minutes > 0) ? "Smooth" : "No play";
+  if (isInDoubt) verdict = "No verdict yet";
+  const isStranger = text !== "" && seats.length === 0;
   return (
     <Card title="Timeline" note={`${count(smooth)} of ${plural(minutes, "player-minute")} smooth`}>
-      <Findings findings={findings.sort(worstFirst)} hasPlay={minutes > 0} />
+      {isStranger ? (
+        <Findings findings={[]} verdict="No such player" />
+      ) : (
+        <Findings findings={findings.sort(worstFirst)} verdict={verdict} />
+      )}
       <div class="tracks">
         <div class="track-row">
           <span class="dim">
@@ -118,18 +156,15 @@ function wholeOf({ standing_since_unix_ms: since, stalls, leaders, seats }: Time
   return { from_unix_ms: from, until_unix_ms: Math.max(from + 10_000, ...times) };
 }
 
-function Findings({ findings, hasPlay }: { findings: Finding[]; hasPlay: boolean }) {
+function Findings({ findings, verdict }: { findings: Finding[]; verdict: Verdict }) {
+  const [tone, meaning] = VERDICTS[verdict];
   const more = findings.length - FINDINGS_LISTED;
   return (
     <ul class="findings">
       {findings.length === 0 && (
         <li>
-          <Badge tone={hasPlay ? "good" : "idle"}>{hasPlay ? "Smooth" : "No play"}</Badge>
-          <p>
-            {hasPlay
-              ? "Nobody waited for a turn, and no game fell behind."
-              : "No player has been measured."}
-          </p>
+          <Badge tone={tone}>{verdict}</Badge>
+          <p>{meaning}</p>
         </li>
       )}
       {findings.slice(0, FINDINGS_LISTED).map(({ cause, words }) => (
@@ -145,11 +180,10 @@ function Findings({ findings, hasPlay }: { findings: Finding[]; hasPlay: boolean
 
 function RoomTrack({ timeline, end, place }: { timeline: Timeline; end: number; place: Place }) {
   const { leaders, stalls, standing_since_unix_ms: since } = timeline;
+  const changes = leaders.slice(1).filter((it, at) => it.node !== leaders[at]!.node);
   return (
     <div class="track-row">
-      <Caption name="Servers">
-        {plural(Math.max(leaders.length - 1, 0), "change")} of leader
-      </Caption>
+      <Caption name="Servers">{plural(changes.length, "change")} of leader</Caption>
       <div class="track">
         {leaders.map(({ node, from_unix_ms, failover }, at) => (
           <b

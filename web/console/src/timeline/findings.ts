@@ -59,7 +59,9 @@ export function roomFindings({
   const changes = leaders.filter((leader) => isWithin(leader.from_unix_ms));
   const next = changes.findLast((leader) => leader.failover) ?? changes.at(-1);
   let why =
-    "Its leader stayed, so a slow disk, a busy processor or the network between hosts held it up.";
+    lengthMs(worst) > FAILOVER_MS_MAX
+      ? "No host could take over, so probably two of its three hosts were down, cut off or stuck on their disks."
+      : "Its leader stayed, so hosts that were briefly down, a slow disk, a busy processor or the network between hosts held it up.";
   if (next && !next.failover) why = `It was being handed over to host ${next.node}.`;
   else if (next && lengthMs(worst) <= FAILOVER_MS_MAX)
     why = `Its leader was lost, and host ${next.node} took over.`;
@@ -113,17 +115,14 @@ function ownStalls(who: string, seat: SeatTimeline, periodMs: number): Finding |
     const words = `${who} waited ${extent(worst, stalls.length)}. The servers were on time${why}.`;
     return { cause, words, costMs: sum(stalls.map(lengthMs)) };
   };
+  const signs = before === after ? [] : ["their connection broke and had to be made again"];
   if (loss >= LOSSY_PERCENT) {
     const over = before ? ` over ${TRANSPORTS[before.transport]}` : "";
-    return found(
-      "Player's line",
-      `, but their line lost ${Math.round(loss)}% of its packets${over}`,
-    );
+    signs.push(`their line lost ${Math.round(loss)}% of its packets${over}`);
+  } else if (peakMs > 2 * usualMs + 50) {
+    signs.push(`their round trip rose from ${usualMs} to ${peakMs} ms`);
   }
-  if (peakMs > 2 * usualMs + 50)
-    return found("Player's line", `, but their round trip rose from ${usualMs} to ${peakMs} ms`);
-  if (before !== after)
-    return found("Player's line", ", but their connection broke and had to be made again");
+  if (signs.length > 0) return found("Player's line", `, but ${signs.join(", and ")}`);
   const sign =
     lagMs >= NOTICED_LAG_MS ? `. The game fell ${duration(lagMs)} behind, so it` : ", so the game";
   return found("Player's device", ` and the line shows no trouble${sign} probably hung`);
