@@ -32,7 +32,8 @@ pub fn walk(mut units: Query<&mut Unit>) {
 }
 
 pub fn begin(world: &mut World, spec: &MatchSpec) {
-    let unit = |seat| Unit { seat, position: [32 * seat, 0], target: [128, 128] };
+    let unit =
+        |seat: u8| Unit { seat, position: [seat % 8 * 32, seat / 8 * 8], target: [128, 128] };
     replace_units(world, (0..spec.seats).map(unit).collect());
 }
 
