@@ -12,18 +12,20 @@ import { parseTurn } from "../sdk/src/turn.js";
 import { counting, items, Log, writeSpec } from "./support/script.js";
 
 const [LIVE, ENDED, CUT_OFF] = [0, 1, 2];
+/** The status of a response that never comes. */
+const SILENCE = 0;
 const PASS = { match_id: "ab", seat: null, ticket: "T", edges: [], caches: ["one", "two"] };
 
 const range = (from: number, until: number) => [...Array(until - from).keys()].map((n) => from + n);
 const sealed = (name: string, bytes: Uint8Array) => concatBytes(bytes, checksum("ab", name, bytes));
 
-/** A match of 1,000 turns. A fault is a status, or a body in place of the right one. */
-function viewing(t: TestContext, turns: number) {
+/** A match whose head names so many `turns`. A fault is a status, or a body in place of the right one. */
+function viewing(t: TestContext, turns: number, { length = 1000, caches = PASS.caches } = {}) {
   let now = 0;
   t.mock.method(performance, "now", () => now);
   t.mock.timers.enable({ apis: ["setInterval"] });
   const log = new Log();
-  for (const turn of range(0, 1000)) log.add(...(turn === 999 ? [items.ended] : []));
+  for (const turn of range(0, length)) log.add(...(turn === length - 1 ? [items.ended] : []));
   const cache = {
     ...{ turns, stage: LIVE, withdrawn: [] as number[] | null, offered: 0 },
     fault: (_url: string): number | Uint8Array | null => null,
@@ -48,11 +50,16 @@ function viewing(t: TestContext, turns: number) {
   const fetch = async (url: string) => {
     const name = url.split("/").at(-1)!;
     const answer = cache.fault(url) ?? sealed(name, contents(name));
+    if (answer === SILENCE) return new Promise<Response>(() => {});
     return typeof answer === "number"
       ? new Response("", { status: answer })
       : new Response(answer.slice());
   };
-  const [client, played, times] = [new Client(PASS, { fetch }), [] as number[], [] as number[]];
+  const [client, played, times] = [
+    new Client({ ...PASS, caches }, { fetch }),
+    [] as number[],
+    [] as number[],
+  ];
   const runner = new Runner(client, {
     ...counting,
     step(world, turn) {
@@ -72,7 +79,17 @@ function viewing(t: TestContext, turns: number) {
     for (let notice; (notice = client.nextNotice());) notices.push(notice);
     return notices.map((notice) => (notice.kind === "failed" ? notice.failure.why : notice.kind));
   };
-  return { client, cache, contents, played, times, run };
+  /** Lets the match go on. */
+  const play = async (seconds: number) => {
+    for (; seconds > 0; seconds--) {
+      cache.turns += 10;
+      await run(1);
+    }
+  };
+  const wasEvenFrom = (turn: number) =>
+    times.length > turn &&
+    range(turn + 1, times.length).every((it) => times[it]! - times[it - 1]! === 100);
+  return { client, cache, contents, played, times, run, play, wasEvenFrom };
 }
 
 test("a viewer plays evenly, though the head is stale and moves in steps", async (t) => {
@@ -129,4 +146,68 @@ test("a viewer moves to the next cache, renews its pass, and is told of a cut-of
   client.renew({ ...PASS, ticket: "U" });
   assert.deepEqual(await run(10), ["connected", "cut_off"]);
   assert.deepEqual(played, range(0, 75));
+});
+
+test("a viewer that has turns which its ended match has lost is told of the split", async (t) => {
+  const { cache, run } = viewing(t, 128);
+  await run(10);
+  [cache.turns, cache.stage] = [86, ENDED];
+  assert.deepEqual(await run(2), ["broken_chain"]);
+});
+
+test("a viewer leaves a cache whose head is stuck, but stays through a pause", async (t) => {
+  const { cache, contents, played, run, play, wasEvenFrom } = viewing(t, 64, { length: 2000 });
+  assert.deepEqual(await run(22), ["connected", "caught_up"]);
+  const asked: string[] = [];
+  cache.fault = (url) => (asked.push(url), null);
+  await play(3);
+  assert.match(asked.at(-1)!, /^one/);
+  const stuck = sealed("head.bin", contents("head.bin"));
+  cache.fault = (url) => (/^one.*head/.test(url) ? stuck : null);
+  await play(20);
+  assert.ok(cache.turns - played.at(-1)! < 70, "it has fallen behind");
+  await play(130);
+  assert.ok(wasEvenFrom(300), "its pace was uneven");
+});
+
+test("a first cache that hangs costs one freeze, and is used again once it works", async (t) => {
+  const { client, cache, run, play, wasEvenFrom } = viewing(t, 64, { length: 2000 });
+  cache.fault = (url) => (url.startsWith("one/") ? SILENCE : null);
+  await play(30);
+  client.renew({ ...PASS, ticket: "U" });
+  await play(130);
+  assert.ok(wasEvenFrom(300), "its pace was uneven");
+  const asked: string[] = [];
+  cache.fault = (url) => (asked.push(url), null);
+  await run(120);
+  await play(3);
+  assert.match(asked.at(-1)!, /^one/);
+});
+
+test("a refusal is final only once every cache has given it", async (t) => {
+  const { cache, played, run } = viewing(t, 64, { caches: ["one", "two", "three"] });
+  await run(2);
+  cache.turns = 80;
+  cache.fault = (url) => (url.startsWith("three/") ? null : 403);
+  await run(15);
+  assert.deepEqual(played, range(0, 80));
+  cache.fault = () => 403;
+  assert.deepEqual(await run(15), ["interrupted", "bad_ticket"]);
+});
+
+test("a viewer catches up after its snapshot is withdrawn", async (t) => {
+  const { cache, played, play } = viewing(t, 200);
+  cache.offered = 99;
+  await play(20);
+  [cache.offered, cache.withdrawn] = [319, [99]];
+  await play(5);
+  assert.ok(cache.turns - played.at(-1)! < 70, "it has fallen behind");
+});
+
+test("the last turns of a match that ends in a pause are not rushed", async (t) => {
+  const { cache, run, wasEvenFrom } = viewing(t, 950);
+  await run(15);
+  [cache.turns, cache.stage] = [1000, ENDED];
+  assert.deepEqual(await run(10), ["ended"]);
+  assert.ok(wasEvenFrom(950), "its pace was uneven");
 });

@@ -13,6 +13,8 @@ export function reserve({ turnHz }: MatchSpec): number {
 export class Pacing {
   /** When the next turn is due, unless the game is catching up. */
   private due = -Infinity;
+  /** Whether any turn has been paced. A viewer that comes after the end gets the match at once. */
+  private hasBegun = false;
 
   /** The time at which to play a turn that has just come, and is `behind` the head's last. */
   release(now: number, spec: MatchSpec, behind: number, isLive: boolean): number {
@@ -21,7 +23,9 @@ export class Pacing {
     const lagMax = period * (3 * kept + spec.spectatorDelayTurns);
     const isOnPace = this.due >= now && this.due - now + period * behind < lagMax;
     const afresh = isLive && behind < kept ? now + period * (kept - behind) : -Infinity;
-    const release = isOnPace ? this.due : afresh;
+    const isNearTheEnd = !isLive && this.hasBegun && period * behind < lagMax;
+    const release = isOnPace ? this.due : isNearTheEnd ? now : afresh;
+    this.hasBegun ||= release >= now;
     this.due = release + period;
     return Math.max(release, now);
   }

@@ -12,8 +12,6 @@ import { readSpec, type MatchSpec } from "./spec.js";
 import { parseTurn } from "./turn.js";
 
 const HEAD_EVERY_MS = 1000;
-/** One origin may have an old key or a wrong clock, so a refusal is final only after this many. */
-const REFUSALS_MAX = 4;
 /** After this many failures to get a snapshot's next part, the viewer plays from the seed. */
 const PART_FAILURES_MAX = 8;
 
@@ -38,7 +36,7 @@ export class Viewer {
   /** The most turns to ask for at once. */
   private countMax = CHUNK_TURNS_MAX;
   private isInterrupted = false;
-  private readonly pacing = new Pacing();
+  private pacing = new Pacing();
 
   constructor(
     private readonly session: Session,
@@ -53,7 +51,10 @@ export class Viewer {
 
   renew(ticket: string, caches: string[]): void {
     const folder = `/v1/broadcasts/${this.matchId}/${ticket}`;
-    this.caches.renew(caches.map((url) => url.replace(/\/+$/, "") + folder));
+    this.caches.renew(
+      caches.map((url) => url.replace(/\/+$/, "")),
+      folder,
+    );
   }
 
   /** When to play the turn that has just come. */
@@ -102,9 +103,12 @@ export class Viewer {
         this.partFailures++;
       }
       const refusal = REFUSALS[status];
-      const refusals = this.caches.failed(now, file, error, refusal !== undefined);
-      if (refusal && refusals >= REFUSALS_MAX) this.session.fail(refusal);
-    } else this.caches.succeeded(file);
+      const isFinal = this.caches.failed(now, file, error, refusal !== undefined);
+      if (refusal && isFinal) this.session.fail(refusal);
+    } else {
+      this.caches.succeeded(file);
+      if (this.session.stage === "receiving" && !this.fileNeeded()) this.caches.beginTrial(now);
+    }
     this.tick(now);
   }
 
@@ -120,8 +124,10 @@ export class Viewer {
     }
     const { stream, head } = session;
     if (head === 0 || stream.start.kind === "turn") this.readOffer(null);
-    if (this.stage === "cut_off" && stream.received >= head && session.stage === "receiving") {
-      session.cutOff(head);
+    if (stream.received >= head && session.stage === "receiving") {
+      if (this.stage === "cut_off") session.cutOff(head);
+      // The last turn ends the session, so this one has had turns that the match has lost.
+      if (this.stage === "ended") session.fail("broken_chain");
     }
     return null;
   }
@@ -160,6 +166,11 @@ export class Viewer {
   /** Heads come from many origins through many caches, so this one may be older than the last. */
   private readHead({ turns, stage, withdrawn }: Head): void {
     const { session } = this;
+    const byStage = Number(stage !== "live") - Number(this.stage !== "live");
+    this.caches.headCame(
+      performance.now(),
+      this.stage === null ? 1 : byStage || turns - session.head,
+    );
     if (stage !== "live" || (this.stage ?? stage) === stage) {
       session.head = stage === "live" ? Math.max(session.head, turns) : turns;
       this.stage = stage;
@@ -176,6 +187,7 @@ export class Viewer {
   private readOffer(offer: Offer | null): void {
     const { spec, stream, head } = this.session;
     if (!spec || stream.isFlowing) return;
+    this.pacing = new Pacing();
     const kept = this.isPaced && this.stage === "live" ? reserve(spec) : 0;
     stream.playback.goal = Math.max(head - kept, 0);
     const before = stream.start.kind === "snapshot" ? stream.start.before : 0;

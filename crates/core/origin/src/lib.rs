@@ -68,6 +68,8 @@ pub struct Replay {
     pub spec: MatchSpec,
     pub turns: TurnNumber,
     pub stage: Stage,
+    /// Whether the status came from the archive, and not from the match's leader.
+    pub is_archived: bool,
 }
 
 /// What all of an origin's broadcasts share.

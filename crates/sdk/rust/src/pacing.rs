@@ -13,6 +13,8 @@ pub(crate) fn reserve(spec: &MatchSpec) -> u32 {
 pub(crate) struct Pacing {
     /// When the next turn is due, unless the game is catching up.
     due: Option<Time>,
+    /// Whether any turn has been paced. A viewer that comes after the end gets the match at once.
+    has_begun: bool,
 }
 
 impl Pacing {
@@ -23,7 +25,9 @@ impl Pacing {
         let lag_max = period * (3 * reserve + spec.spectator_delay_turns);
         let on_pace = self.due.filter(|&due| due >= now && (due - now) + period * behind < lag_max);
         let afresh = (is_live && behind < reserve).then(|| now + period * (reserve - behind));
-        let release = on_pace.or(afresh);
+        let to_the_end = (!is_live && self.has_begun && period * behind < lag_max).then_some(now);
+        let release = on_pace.or(afresh).or(to_the_end);
+        self.has_begun |= release.is_some();
         self.due = release.map(|at| at + period);
         release.unwrap_or(now)
     }

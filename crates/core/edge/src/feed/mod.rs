@@ -297,6 +297,8 @@ impl Feed {
         if self.ring.next() != turns {
             self.ring.restart_at(turns);
         }
+        // A newcomer has just been welcomed, and would take the match for live until the next sweep.
+        self.lift_delay();
     }
 
     /// Whether a client that is owed turn `next` can be given the rest of the match without a host.

@@ -57,6 +57,10 @@ pub struct Broadcast {
     spec: Option<MatchSpec>,
     tail: Option<Tail>,
     end: Option<End>,
+    /// An end that is being looked up again is waited for until this, and the match is not called live.
+    end_awaited_until: Time,
+    /// Whether the edge's last word was that the match, or its turns, are no longer there.
+    is_gone_from_edge: bool,
     withdrawn: Vec<TurnNumber>,
     /// Whether the edge has told of the match's end, and so of every withdrawal before it.
     has_seen_end: bool,
@@ -80,6 +84,8 @@ impl Broadcast {
             spec: None,
             tail: None,
             end: None,
+            end_awaited_until: Time::ZERO,
+            is_gone_from_edge: false,
             withdrawn: Vec::new(),
             has_seen_end: false,
             offer: None,

@@ -19,6 +19,8 @@ const FIND_REPLAY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// The edge confirms with the leader that a snapshot stands. That holds for this long.
 const OFFER_GOOD_FOR: Duration = Duration::from_secs(1);
 const END_GOOD_FOR: Duration = Duration::from_secs(2);
+/// An edge tells of an end only once it has lifted the spectators' delay, which takes no longer than this.
+const END_TOLD_WITHIN: Duration = Duration::from_secs(5);
 
 /// What reading an old chunk counts as, besides its bytes.
 const READ_COST_BYTES: usize = 64 << 10;
@@ -27,13 +29,16 @@ impl Broadcast {
     /// How many turns the head names, and whether that is all.
     pub(super) fn progress(&mut self, cx: &mut Context) -> Poll<(TurnNumber, Stage)> {
         if self.end.take_if(|end| cx.now >= end.good_until).is_some() {
-            self.tail = None;
+            (self.tail, self.end_awaited_until) = (None, cx.now + END_TOLD_WITHIN);
         }
         if let Some(end) = self.end {
             return Poll::Ready((end.turns, end.stage));
         }
         // This asks for no turn. Its `Welcome` says where the tail should begin.
         self.dial(Purpose::Tail, Start::Turn(TurnNumber::MAX), cx);
+        if cx.now < self.end_awaited_until {
+            return Poll::Pending;
+        }
         let live = self.tail.as_mut().zip(self.spec.as_ref());
         let turns = live.and_then(|(tail, spec)| tail.head(cx.now, spec));
         turns.map_or(Poll::Pending, |turns| Poll::Ready((turns, Stage::Live)))
@@ -78,7 +83,9 @@ impl Broadcast {
         self.find_replay_at = cx.now + FIND_REPLAY_AGAIN_AFTER;
         match replay {
             _ if self.tail.is_some() => {}
-            Ok(Replay { spec, turns, stage }) => {
+            // A replay lists no withdrawals, so it would cost every viewer its snapshot.
+            Ok(Replay { is_archived: false, .. }) if !self.is_gone_from_edge => {}
+            Ok(Replay { spec, turns, stage, .. }) => {
                 self.hang_up(Purpose::Tail, cx);
                 let good_until =
                     if stage == Stage::Ended { Time::NEVER } else { cx.now + END_GOOD_FOR };
@@ -172,6 +179,7 @@ impl Broadcast {
                 self.hang_up(purpose, cx);
                 self.views.insert(purpose, View::dial(self.id, Start::Turn(tail.next), cx));
                 (self.spec, self.tail) = (Some(welcome.spec), Some(tail));
+                self.is_gone_from_edge = false;
             }
             (Purpose::Tail, ServerMessage::Turn(turn)) => {
                 let number = Turn::parse(turn)?.number();
@@ -187,6 +195,11 @@ impl Broadcast {
                 self.end = Some(End { turns, stage, is_from_replay: false, good_until });
                 self.has_seen_end = true;
                 self.hang_up(purpose, cx);
+            }
+            (Purpose::Tail, ServerMessage::Bye { why, detail }) => {
+                self.is_gone_from_edge =
+                    why == CloseReason::NoSuchMatch || detail.starts_with(TURNS_LOST);
+                return Err(Malformed::BadMessage);
             }
             (Purpose::OldTurns, ServerMessage::Turn(turn)) => self.read_old_turn(turn, cx)?,
             (Purpose::OldTurns, ServerMessage::Bye { detail, .. })

@@ -12,13 +12,12 @@ use ironfield_protocol::broadcast::{
 use ironfield_protocol::client::{CloseReason, Start};
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::{MatchSpec, NodeId, Time, TurnNumber, frame};
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 const HEAD_EVERY: Duration = Duration::from_secs(1);
 
-/// One origin may have an old key or a wrong clock, so a refusal is final only after this many in a row.
-const REFUSALS_MAX: u32 = 4;
 /// After this many failures to get a snapshot's next part, the viewer plays from the seed.
 const PART_FAILURES_MAX: u32 = 8;
 
@@ -97,6 +96,10 @@ impl Session {
         let contents = file.contents(self.pass_for.0, body).filter(|_| status == 200);
         if contents.and_then(|contents| self.read_file(now, file, contents)).is_some() {
             self.viewer().caches.succeeded(file);
+            let is_idle = self.state == SessionState::Receiving && self.file_needed().is_none();
+            if is_idle && self.viewer().caches.begin_trial(now) {
+                self.fetch(now, File::Head);
+            }
         } else {
             // A cache may keep a bad copy of a chunk, but its halves are other files.
             if let (File::Turns(chunk), 200 | 404) = (file, status) {
@@ -125,9 +128,9 @@ impl Session {
         if let File::Part { .. } = file {
             (viewer.is_offer_stale, viewer.part_failures) = (true, viewer.part_failures + 1);
         }
-        let setbacks = viewer.caches.failed(now, file, refusal.is_some());
+        let is_final = viewer.caches.failed(now, file, refusal.is_some());
         self.out.trace(now, || Trace::Dialed { node: NO_NODE });
-        if let Some(failure) = refusal.filter(|_| setbacks.refusals >= REFUSALS_MAX) {
+        if let Some(failure) = refusal.filter(|_| is_final) {
             self.fail(failure);
         }
     }
@@ -145,9 +148,13 @@ impl Session {
         }
         if self.viewer_deadline().is_some_and(|due| now >= due) {
             let file = self.file_needed().filter(|_| now < self.viewer().head_due);
-            let folder = format!("{PATH}{}/{}", self.pass_for.0, self.ticket);
-            self.viewer().caches.fetch(now, &folder, file.unwrap_or(File::Head));
+            self.fetch(now, file.unwrap_or(File::Head));
         }
+    }
+
+    fn fetch(&mut self, now: Time, file: File) {
+        let folder = format!("{PATH}{}/{}", self.pass_for.0, self.ticket);
+        self.viewer().caches.fetch(now, &folder, file);
     }
 
     pub(super) fn viewer_deadline(&self) -> Option<Time> {
@@ -197,12 +204,18 @@ impl Session {
         {
             self.read_offer(now, None);
         }
-        if self.viewer().stage == Some(Stage::CutOff)
-            && self.received_turns() >= self.head
-            && self.state == SessionState::Receiving
-        {
-            (self.state, self.cut_off_at) = (SessionState::Complete, Some(self.head));
-            self.close_all();
+        if self.received_turns() >= self.head && self.state == SessionState::Receiving {
+            match self.viewer().stage {
+                Some(Stage::CutOff) => {
+                    (self.state, self.cut_off_at) = (SessionState::Complete, Some(self.head));
+                    self.close_all();
+                }
+                // The last turn ends the session, so this one has had turns that the match has lost.
+                Some(Stage::Ended) => {
+                    self.fail(Failure::BrokenChain { turn: self.received_turns() })
+                }
+                Some(Stage::Live) | None => {}
+            }
         }
         Some(())
     }
@@ -215,6 +228,11 @@ impl Session {
 
     /// Heads come from many origins through many caches, so this one may be older than the last.
     fn read_head(&mut self, now: Time, Head { turns, stage, withdrawn }: Head) {
+        let head = self.head;
+        let known = self.viewer().stage.map(|known| (known != Stage::Live, head));
+        let news =
+            known.map_or(Ordering::Greater, |known| (stage != Stage::Live, turns).cmp(&known));
+        self.viewer().caches.head_came(now, news);
         if stage != Stage::Live || self.viewer().stage.is_none_or(|known| known == stage) {
             self.head = if stage == Stage::Live { self.head.max(turns) } else { turns };
             self.viewer().stage = Some(stage);
@@ -242,6 +260,7 @@ impl Session {
         self.playback.goal = self.head.saturating_sub(reserve);
 
         let viewer = self.viewer();
+        viewer.pacing = Pacing::default();
         let is_usable = |offer: &Offer| {
             matches!(start, Start::Snapshot { before } if offer.header.claim.turn < before)
                 && offer.header.packed_len > 0

@@ -9,6 +9,8 @@ use ironfield_protocol::{Link, MatchSpec, PackedDigest, Pass, Time, frame};
 use std::time::Duration;
 
 const FRAME: Duration = Duration::from_millis(10);
+/// The status of a response that never comes.
+const SILENCE: u16 = 0;
 const STATE: &[u8] = b"a world";
 
 struct Viewing {
@@ -78,7 +80,9 @@ impl Viewing {
                 let file = File::named(fetch.url.rsplit('/').next().unwrap()).unwrap();
                 self.asked.push(fetch.url);
                 let (status, body) = cache(self, file);
-                self.session.fetched(self.now, fetch.id, status, &body);
+                if status != SILENCE {
+                    self.session.fetched(self.now, fetch.id, status, &body);
+                }
             }
             while let Some(request) = self.session.next_request(self.now) {
                 match request {
@@ -92,6 +96,30 @@ impl Viewing {
             }
             self.notices.extend(std::iter::from_fn(|| self.session.next_notice()));
         }
+    }
+
+    /// Lets the match go on. The first cache answers as `first` says, if it says anything.
+    fn play(&mut self, seconds: u32, first: impl Fn(File) -> Option<(u16, Vec<u8>)>) {
+        for _ in 0..seconds {
+            self.head.turns += u32::from(self.spec.turn_hz);
+            self.run_with(1, |it, file| {
+                let fault = first(file).filter(|_| it.is_at("first"));
+                fault.unwrap_or_else(|| (200, sealed(file, &it.contents(file))))
+            });
+        }
+    }
+
+    fn is_at(&self, cache: &str) -> bool {
+        self.asked.last().unwrap().starts_with(&format!("http://{cache}"))
+    }
+
+    fn was_even_from(&self, turn: u32) -> bool {
+        let mut pairs = self.played.windows(2).filter(|pair| pair[0].1 >= turn).peekable();
+        pairs.peek().is_some() && pairs.all(|pair| pair[1].0 - pair[0].0 == self.spec.period())
+    }
+
+    fn turns_behind(&self) -> u32 {
+        self.head.turns - self.played.last().unwrap().1
     }
 
     fn has_played(&self, turns: std::ops::Range<u32>) -> bool {
@@ -190,4 +218,81 @@ fn a_viewer_tells_of_an_outage_moves_to_the_next_cache_and_leaves_at_once() {
     viewing.session.leave(viewing.now);
     viewing.run(1);
     assert_eq!(viewing.notices.last(), Some(&Notice::Ended));
+}
+
+fn pass_for(caches: &[&str]) -> Pass {
+    let caches = caches.iter().map(|it| format!("http://{it}")).collect();
+    Pass { edges: vec![], caches, ..pass(None) }
+}
+
+#[test]
+fn a_viewer_that_has_turns_which_its_ended_match_has_lost_is_told_of_the_split() {
+    for turns in [86, 128] {
+        let mut viewing = Viewing::new(128);
+        viewing.run(10);
+        (viewing.head.turns, viewing.head.stage) = (turns, Stage::Ended);
+        viewing.run(2);
+        assert_eq!(
+            viewing.notices.last(),
+            Some(&Notice::Failed(Failure::BrokenChain { turn: 128 }))
+        );
+    }
+}
+
+#[test]
+fn a_viewer_leaves_a_cache_whose_head_is_stuck_but_stays_through_a_pause() {
+    let mut viewing = Viewing::new(64);
+    viewing.run(22);
+    viewing.play(3, |_| None);
+    assert!(viewing.is_at("first") && !viewing.notices.contains(&Notice::Interrupted));
+    let stuck = sealed(File::Head, &viewing.contents(File::Head));
+    viewing.play(20, |file| (file == File::Head).then(|| (200, stuck.clone())));
+    assert!(viewing.turns_behind() < 70, "{}", viewing.turns_behind());
+    viewing.play(130, |file| (file == File::Head).then(|| (200, stuck.clone())));
+    assert!(viewing.was_even_from(300));
+}
+
+#[test]
+fn a_first_cache_that_hangs_costs_one_freeze_and_is_used_again_once_it_works() {
+    let mut viewing = Viewing::new(64);
+    viewing.play(30, |_| Some((SILENCE, vec![])));
+    viewing.session.renew(viewing.now, pass_for(&["first", "second"])).unwrap();
+    viewing.play(130, |_| Some((SILENCE, vec![])));
+    assert!(viewing.was_even_from(300));
+    viewing.run(120);
+    viewing.play(3, |_| None);
+    assert!(viewing.is_at("first"));
+}
+
+#[test]
+fn a_refusal_is_final_only_once_every_cache_has_given_it() {
+    let mut viewing = Viewing::new(64);
+    viewing.session =
+        Session::new(Time::ZERO, pass_for(&["first", "second", "third"]), Config::default());
+    viewing.run_with(15, |it, file| {
+        (if it.is_at("third") { 200 } else { 403 }, sealed(file, &it.contents(file)))
+    });
+    assert!(viewing.has_played(0..64));
+    viewing.run_with(15, |_, _| (403, vec![]));
+    assert!(matches!(viewing.notices.last(), Some(Notice::Failed(_))));
+}
+
+#[test]
+fn a_viewer_catches_up_after_its_snapshot_is_withdrawn() {
+    let mut viewing = Viewing::new(200);
+    viewing.offer(99);
+    viewing.play(20, |_| None);
+    (viewing.offer, viewing.head.withdrawn) = (None, Some(vec![99]));
+    viewing.play(5, |_| None);
+    assert!(viewing.notices.contains(&Notice::SnapshotRejected { turn: 99 }));
+    assert!(viewing.turns_behind() < 70, "{}", viewing.turns_behind());
+}
+
+#[test]
+fn the_delayed_turns_of_a_match_that_ends_in_a_pause_are_not_rushed() {
+    let mut viewing = Viewing::new(1390);
+    viewing.run(15);
+    (viewing.head.turns, viewing.head.stage) = (2000, Stage::Ended);
+    viewing.run(70);
+    assert!(viewing.has_played(0..2000) && viewing.was_even_from(1390));
 }

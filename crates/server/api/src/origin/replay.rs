@@ -50,7 +50,12 @@ pub async fn find(node: &Node, id: MatchId) -> Result<Replay, Refusal> {
         Phase::CutOff => Stage::CutOff,
         _ => return Err(Refusal::Unavailable),
     };
-    Ok(Replay { spec: status.spec, turns: status.room.turns, stage })
+    Ok(Replay {
+        spec: status.spec,
+        turns: status.room.turns,
+        stage,
+        is_archived: status.leader.is_none(),
+    })
 }
 
 /// The contents of a chunk's file.

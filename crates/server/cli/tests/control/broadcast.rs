@@ -13,8 +13,9 @@ use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
 use ironfield_protocol::{MatchId, frame};
 use nginx::Nginx;
 use serde_json::{Value, json};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A broadcast's files, at a cache or an origin.
 struct Folder {
@@ -118,6 +119,42 @@ fn viewers_behind_nginx_watch_through_a_leaders_death_and_from_the_archive() {
     assert!(live.iter().all(|chunk| chunk.as_ref() == Ok(&archived)));
     let pass = broadcast(&api, id, json!({ "caches": [lab.url(leader)] }));
     assert_eq!(view(&pass, options(&lab, false)).join().unwrap().world.hash(), hash);
+}
+
+#[test]
+fn nginx_does_not_hide_origins_that_hang_nor_let_one_address_fill_their_queues() {
+    let mut lab = Lab::new(true).with_cell("");
+    let (cache, api) = (Nginx::start(&mut lab), lab.api(1));
+    let pass = broadcast(&api, api.create_running("final"), json!({ "caches": [cache.url] }));
+    let folder = &Folder::new(&lab, &cache.url, &pass);
+    folder.head_once(|_| true);
+    (1..=3).for_each(|host| lab.signal(host, libc::SIGSTOP));
+
+    // One viewer's request is always under way, which is what lets nginx give the others the old head.
+    let is_done = AtomicBool::new(false);
+    let (is_done, deadline) = (&is_done, Instant::now() + Duration::from_secs(120));
+    let keep_asking = move |file: File| {
+        while !is_done.load(Relaxed) && Instant::now() < deadline {
+            _ = folder.http.get(format!("{}/{file}", folder.url)).send();
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    };
+    std::thread::scope(|crowd| {
+        (0..8).for_each(|_| drop(crowd.spawn(move || keep_asking(File::Head))));
+        until("the old head is no longer served", || {
+            let asks = [(); 8].map(|()| {
+                crowd.spawn(|| folder.http.get(format!("{}/head.bin", folder.url)).send())
+            });
+            let answers = asks.map(|ask| ask.join().unwrap());
+            answers.iter().flatten().all(|it| it.status().is_server_error()).then_some(())
+        });
+        (0..260).for_each(|turn| drop(crowd.spawn(move || keep_asking(turns(turn, 1)))));
+        until("the address is limited", || {
+            let log = std::fs::read_to_string(lab.path("nginx.log")).unwrap();
+            log.contains("limiting connections").then_some(())
+        });
+        is_done.store(true, Relaxed);
+    });
 }
 
 #[test]

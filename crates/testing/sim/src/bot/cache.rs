@@ -190,7 +190,7 @@ impl Path {
             }
             None => return Err(Refusal::Unavailable),
         };
-        Ok(Replay { spec: model.spec.clone(), turns, stage })
+        Ok(Replay { spec: model.spec.clone(), turns, stage, is_archived: model.is_archived })
     }
 
     /// The oracle has checked that the archive's turns are the model's.

@@ -23,7 +23,8 @@ impl Nginx {
             .replace("/var/cache/nginx/", "");
         let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
         let temporary = temporary.map(|kind| format!("{kind}_temp_path {kind};")).concat();
-        let main = "daemon off; master_process off; pid nginx.pid; events {}";
+        let main =
+            "daemon off; master_process off; pid nginx.pid; events { worker_connections 1000; }";
         std::fs::write(lab.path("nginx.conf"), format!("{main} http {{ {temporary}\n{site} }}"))
             .unwrap();
         let mut nginx = tool("nginx");

@@ -1,0 +1,135 @@
+//! What an origin's head says of a match that is over.
+
+use ironfield_core_origin::{Effect, Origin, Replay, Request, RequestId, TICK, ViewId, ticket};
+use ironfield_protocol::broadcast::{File, Head, Stage};
+use ironfield_protocol::client::{
+    ClientMessage, CloseReason, ServerMessage, Start, Welcome, cut_off_detail,
+};
+use ironfield_protocol::ticket::TicketKeys;
+use ironfield_protocol::turn::TurnWriter;
+use ironfield_protocol::{Link, MatchId, MatchSpec, Time, frame};
+use std::time::Duration;
+
+const ID: MatchId = MatchId([1; 16]);
+const TURNS: u32 = 126;
+
+struct Rig {
+    origin: Origin,
+    now: Time,
+    stage: Stage,
+    /// The edge lifts the spectators' delay a tick after its `Welcome`.
+    delay: u32,
+    lifting: Option<ViewId>,
+    refusal: Option<CloseReason>,
+    is_archived: bool,
+}
+
+impl Rig {
+    fn new(stage: Stage, delay: u32) -> Rig {
+        let origin = Origin::new(TicketKeys::new([1; 32], vec![]), 0);
+        Rig {
+            origin,
+            now: Time::ZERO,
+            stage,
+            delay,
+            lifting: None,
+            refusal: None,
+            is_archived: false,
+        }
+    }
+
+    fn send(&mut self, view: ViewId, turns: std::ops::Range<u32>) {
+        let mut out = Vec::new();
+        for number in turns.clone() {
+            let mut bytes = Vec::new();
+            TurnWriter::new(&mut bytes, number).finish(Link::default());
+            frame::put(&mut out, &ServerMessage::Turn(&bytes));
+        }
+        if turns.end == TURNS {
+            let detail = if self.stage == Stage::CutOff { &cut_off_detail(TURNS) } else { "" };
+            frame::put(&mut out, &ServerMessage::Bye { why: CloseReason::Ended, detail });
+        }
+        self.origin.received(self.now, view, &out);
+    }
+
+    fn greet(&mut self, view: ViewId, hello: &[u8]) {
+        let hello = frame::decode(frame::each(hello).next().unwrap().unwrap());
+        let Ok(ClientMessage::Hello { start: Start::Turn(from), .. }) = hello else { panic!() };
+        let (spec, head, mut out) = (MatchSpec::default(), TURNS - self.delay, Vec::new());
+        let welcome = ServerMessage::Welcome(Welcome {
+            spec,
+            seat: None,
+            head,
+            first_seq: 0,
+            silence_ms: 400,
+        });
+        frame::put(
+            &mut out,
+            &self.refusal.map_or(welcome, |why| ServerMessage::Bye { why, detail: "" }),
+        );
+        self.origin.received(self.now, view, &out);
+        self.send(view, from..head);
+        self.lifting = Some(view);
+    }
+
+    /// Asks for the head, and lets three seconds pass.
+    fn head(&mut self) -> Option<Head> {
+        let (keys, mut head) = (TicketKeys::new([1; 32], vec![]), None);
+        let path = format!(
+            "/v1/broadcasts/{ID}/{}/head.bin",
+            ticket(&keys, ID, 0, Duration::from_secs(3600))
+        );
+        self.origin.request(self.now, RequestId(0), Request::check(&path, &keys, 0).unwrap());
+        for _ in 0..60 {
+            while let Some(effect) = self.origin.next_effect() {
+                match effect {
+                    Effect::Dial(view, hello) => self.greet(view, &hello),
+                    Effect::FindReplay(id) => {
+                        let Rig { stage, is_archived, .. } = *self;
+                        let replay =
+                            Replay { spec: MatchSpec::default(), turns: TURNS, stage, is_archived };
+                        self.origin.replay_found(self.now, id, Ok(replay));
+                    }
+                    Effect::Answer(_, it) => {
+                        head =
+                            File::Head.contents(ID, &it.body).map(|it| frame::decode(it).unwrap())
+                    }
+                    _ => {}
+                }
+            }
+            self.now += TICK;
+            if let Some(view) = self.lifting.take() {
+                self.send(view, TURNS - self.delay..TURNS);
+            }
+            self.origin.tick(self.now);
+        }
+        head
+    }
+}
+
+#[test]
+fn a_match_that_was_cut_off_is_not_called_live_while_its_end_is_looked_up_again() {
+    let mut rig = Rig::new(Stage::CutOff, 62);
+    rig.head();
+    for _ in 0..3 {
+        assert_eq!(rig.head().map(|it| (it.turns, it.stage)), Some((TURNS, Stage::CutOff)));
+    }
+}
+
+#[test]
+fn an_edge_that_fails_as_the_match_ends_costs_no_viewer_its_snapshot() {
+    for stage in [Stage::Ended, Stage::CutOff] {
+        let mut rig = Rig { refusal: Some(CloseReason::Overloaded), ..Rig::new(stage, 0) };
+        assert_eq!(rig.head().map(|it| it.withdrawn), None);
+        rig.refusal = None;
+        assert_eq!(rig.head().map(|it| (it.stage, it.withdrawn)), Some((stage, Some(vec![]))));
+    }
+}
+
+#[test]
+fn a_match_that_no_edge_can_serve_comes_from_its_replay() {
+    for (why, is_archived) in [(CloseReason::NoSuchMatch, false), (CloseReason::Overloaded, true)] {
+        let mut rig = Rig { refusal: Some(why), is_archived, ..Rig::new(Stage::Ended, 0) };
+        assert_eq!(rig.head().map(|it| (it.turns, it.withdrawn)), Some((TURNS, None)));
+    }
+}
