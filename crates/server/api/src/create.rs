@@ -106,9 +106,13 @@ impl Node {
             None if wanted.region.is_some() => self.ensure_cells_known()?,
             None => {}
         }
+        if wanted.key.is_some() && wanted.cell != Some(self.info.cell) {
+            self.ensure_others_know_own_cell()?;
+        }
+        let no_such_region = self.check_region(&wanted).await?;
         let (view, mut rng) = (self.membership.view(), fastrand::Rng::new());
         let known = self.known_cells(&view);
-        let near = region_for(&wanted, &view, &known)?;
+        let near = region_for(&wanted, &view, &known);
         let demand = Demand::Match { seats: wanted.spec.seats, turn_hz: wanted.spec.turn_hz };
         let needs_format_2 = matches!(making, Making::InFormat2);
         let mut admission = Admission { demand, needs_format_2, decided: BTreeMap::new() };
@@ -130,7 +134,10 @@ impl Node {
                 Step::Refused(refusal @ Refusal::Disbanded(id)) => {
                     return self.status_or(id, refusal.into()).await;
                 }
-                Step::Refused(refusal) => return Err(failure.unwrap_or_else(|| refusal.into())),
+                Step::Refused(refusal) => {
+                    let cause = failure.or(no_such_region.filter(|_| refusal == Refusal::Full));
+                    return Err(cause.unwrap_or_else(|| refusal.into()));
+                }
             };
             match (&making, &call) {
                 (Making::Never(why), Call::Place) => return Err(why.clone()),
@@ -149,10 +156,37 @@ impl Node {
             }
             let request = Deliver { to, call };
             let answers = join_all(cells.iter().map(|&cell| self.deliver(cell, &request))).await;
-            failure = answers.iter().find_map(|answer| answer.as_ref().err()).cloned();
+            failure = answers.iter().find_map(|answer| match answer {
+                Ok(Ok(Reply::UnlistedCells(cells))) => cells.first().map(|&it| unknown_home(it)),
+                answer => answer.as_ref().err().cloned(),
+            });
             let answers = answers.into_iter().map(|it| it.unwrap_or(Err(Refusal::Unavailable)));
             step = creation.on_answers(answers.collect(), clock::now());
         }
+    }
+
+    /// Checks the region that a request names. If all of its cells have left it, a retry may still find its
+    /// match, and the error for any other request is returned.
+    async fn check_region(&self, wanted: &NewMatch) -> Result<Option<Error>> {
+        let Some(region) = &wanted.region else { return Ok(None) };
+        if wanted.cell.is_some() {
+            return Err(Error::bad_request("give a `region` or a `cell`, not both"));
+        }
+        let has_it = |view: &View| view.cells().iter().any(|&it| view.region(it) == Some(region));
+        if has_it(&self.membership.view()) {
+            return Ok(None);
+        }
+        let (refreshed, view) = (self.refresh_cells().await, self.membership.view());
+        if has_it(&view) {
+            return Ok(None);
+        }
+        let all = BTreeSet::from_iter(view.cells().into_iter().filter_map(|it| view.region(it)));
+        let error = refreshed.err().unwrap_or(Error::bad_request(format_args!(
+            "no cell is in that `region`; the regions are {:?}",
+            Vec::from_iter(all)
+        )));
+        let had_it = view.cells().iter().any(|&it| view.regions(it).contains(region));
+        if had_it { Ok(Some(error)) } else { Err(error) }
     }
 
     /// A match's status, or `otherwise` if there is no such match.
@@ -223,26 +257,20 @@ impl Node {
     }
 }
 
-/// Checks the region that a request names, and returns the one for a match that names none: that of its
-/// parent, if it has one, or else this node's.
-fn region_for<'a>(wanted: &NewMatch, view: &'a View, known: &[KnownCell]) -> Result<&'a str> {
+/// The region for a match that names none: that of its parent, if it has one, or else this node's.
+fn region_for<'a>(wanted: &NewMatch, view: &'a View, known: &[KnownCell]) -> &'a str {
     let live = || known.iter().filter(|it| it.state != CellState::Retired);
-    match (&wanted.region, wanted.cell) {
-        (Some(_), Some(_)) => {
-            return Err(Error::bad_request("give a `region` or a `cell`, not both"));
-        }
-        (Some(region), None) if !live().any(|it| it.regions.contains(region)) => {
-            let all = BTreeSet::from_iter(live().filter_map(|it| it.regions.last()));
-            return Err(Error::bad_request(format_args!(
-                "no cell is in that `region`; the regions are {:?}",
-                Vec::from_iter(all)
-            )));
-        }
-        _ => {}
-    }
-    let of_parent = wanted.registration.parent.and_then(|it| view.region(it.id.cell()));
+    let of_parent =
+        wanted.registration.parent.map(|it| view.region(it.id.cell()).unwrap_or_default());
     let of_parent = of_parent.filter(|&region| live().any(|it| it.region() == region));
-    Ok(of_parent.or(view.region(view.me().info.cell)).unwrap_or_default())
+    of_parent.or(view.region(view.me().info.cell)).unwrap_or_default()
+}
+
+fn unknown_home(cell: CellId) -> Error {
+    Error::unavailable(format_args!(
+        "cell {cell} may hold this Idempotency-Key, and is not known here so far; if that lasts, see \
+         `ironfield admin health --all`"
+    ))
 }
 
 fn no_key_group(cell: CellId, why: &Error) -> Error {
@@ -307,12 +335,22 @@ impl Rpc for Deliver {
     const NAME: &str = "deliver";
     type Response = CoreResult;
 
+    fn falls_short(result: &CoreResult) -> bool {
+        *result == Err(Refusal::Unavailable)
+    }
+
     async fn handle(self, node: &Node) -> Result<CoreResult> {
         if matches!(self.call, Call::Allocate) {
             node.ensure_listed()?;
         }
         let host = match self.to {
-            Recipient::Leader => return AtLeader(self.call).handle(node).await,
+            Recipient::Leader => {
+                let result = AtLeader(self.call).handle(node).await?;
+                if let Ok(Reply::UnlistedCells(cells)) = &result {
+                    node.missed_cells.lock().unwrap().extend(cells);
+                }
+                return Ok(result);
+            }
             Recipient::Any { attempt } => node.next_to_try(attempt as usize),
             Recipient::Host(id) => node.own_host(id).ok_or_else(unexpected)?,
         };

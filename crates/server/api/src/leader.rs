@@ -6,7 +6,7 @@ use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::api::MatchStatus;
-use ironfield_protocol::{GroupId, NodeId, NodeInfo, frame};
+use ironfield_protocol::{GroupId, MatchId, NodeId, NodeInfo, frame};
 use ironfield_server_membership::Stage;
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -82,7 +82,14 @@ impl Rpc for AtLeader {
     type Response = CoreResult;
 
     async fn handle(self, node: &Node) -> Result<CoreResult> {
-        let (group, call) = (group_of(&self.0), AtCore(self.0));
+        let (id, view) = (match_of(&self.0), node.membership.view());
+        // An inherited match can only be in the archive.
+        if id.is_some_and(|id| {
+            id.cell() != node.info.cell && view.heir_of(id.cell()) == node.info.cell
+        }) {
+            return Ok(Err(Refusal::NoSuchMatch));
+        }
+        let (group, call) = (id.map(|id| id.group()), AtCore(self.0));
         let deadline = Instant::now() + FAILOVER_TIMEOUT;
         let first =
             group.and_then(|group| node.leaders.get(group)).and_then(|id| node.own_host(id));
@@ -116,13 +123,11 @@ impl Rpc for AtLeader {
     }
 }
 
-fn group_of(call: &Call) -> Option<GroupId> {
-    match call {
-        Call::Create { id, .. } | Call::Preload { id, .. } | Call::Save(_, id, _) => {
-            Some(id.group())
-        }
+fn match_of(call: &Call) -> Option<MatchId> {
+    match *call {
+        Call::Create { id, .. } | Call::Preload { id, .. } | Call::Save(_, id, _) => Some(id),
         Call::Officiate(id, _) | Call::Inspect(id) | Call::End(id) | Call::Recording(id) => {
-            Some(id.group())
+            Some(id)
         }
         _ => None,
     }

@@ -8,6 +8,7 @@ mod admin;
 mod admission;
 mod announcements;
 mod archive;
+mod cell_records;
 mod client;
 mod clocks;
 mod cluster;
@@ -51,12 +52,13 @@ pub use http::{AUDIT_TARGET, AuditWriter, console, forbidden};
 pub use resolver::Resolver;
 
 use error::Result;
-use ironfield_protocol::NodeInfo;
 use ironfield_protocol::api::NodeVersion;
+use ironfield_protocol::{CellId, NodeInfo};
 use ironfield_server_archive::{Archive, Pacer};
 use ironfield_server_host::ArchiveJob;
 use ironfield_server_membership::{Membership, Registry};
 use ironfield_server_net::{Faults, Keys};
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
@@ -118,6 +120,8 @@ pub struct Node {
     audiences: passes::Audiences,
     origin: origin::Driver,
     wanted_cells: wanted_cells::WantedCells,
+    /// The cells that this cell's key group has found missing from callers' lists.
+    missed_cells: Mutex<BTreeSet<CellId>>,
     admits_all: bool,
     reservations: Mutex<admission::Reservations>,
     effort: Mutex<admission::EffortMeter>,
@@ -177,6 +181,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         preloading: Default::default(),
         audiences: Default::default(),
         wanted_cells: Default::default(),
+        missed_cells: Default::default(),
         admits_all,
         reservations: Default::default(),
         effort: Default::default(),
@@ -194,6 +199,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
     node.spawn(Node::keep_origin_ticking);
     if let Some(jobs) = archive_jobs {
         node.spawn(async |node| node.keep_introducing_cell().await);
+        node.spawn(async |node| node.keep_announcing_cell().await);
         node.spawn(async |node| node.run_archive().await);
         node.spawn(|node| node.keep_archiving(jobs));
         node.spawn(async |node| node.keep_releasing_passes().await);

@@ -157,6 +157,8 @@ impl Node {
             self.ensure_cells_known()?;
         }
         let mut cells = query.cell.map_or_else(|| self.membership.view().cells(), |c| vec![c]);
+        // A retired cell has no live match.
+        cells.retain(|&cell| !self.membership.view().is_retired(cell));
         let has_others = cells.len() > 1;
         cells.retain(|&cell| query.after.is_none_or(|after| after < last_id_of(cell)));
         let (request, started) =
@@ -211,6 +213,10 @@ pub struct List {
 impl Rpc for List {
     const NAME: &str = "list";
     type Response = MatchPage;
+
+    fn falls_short(page: &MatchPage) -> bool {
+        page.unreachable.len() > 1
+    }
 
     async fn handle(self, node: &Node) -> Result<MatchPage> {
         let _slot = node.limits.take(Resource::Survey).await?;

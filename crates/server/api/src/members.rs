@@ -18,6 +18,7 @@ use tokio::time::MissedTickBehavior;
 
 /// The first spectator of another cell's match waits at most this long for a lookup to begin.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(100);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 impl Node {
     pub(crate) fn own_members(&self) -> Vec<NodeInfo> {
@@ -69,6 +70,19 @@ impl Node {
         )))
     }
 
+    /// Fails while this node knows of other cells, and its own is not listed. If it left its own out of a key's
+    /// order it could miss the key, and if it named it, the others would refuse every node that does not.
+    pub(crate) fn ensure_others_know_own_cell(&self) -> Result<()> {
+        let (view, own) = (self.membership.view(), self.info.cell);
+        if view.record(own).is_some() || view.cells() == [own] {
+            return Ok(());
+        }
+        self.ensure_listed()?;
+        Err(Error::unavailable(format_args!(
+            "cell {own} takes no Idempotency-Key until etcd lists it; see `ironfield admin health`"
+        )))
+    }
+
     /// Fails unless `cell` is known here and not retired. A caller takes "not found" as final, so
     /// that is not said of a cell that etcd merely does not list: etcd may have lost it.
     pub(crate) fn ensure_cell_exists(&self, cell: CellId) -> Result<()> {
@@ -109,7 +123,7 @@ impl Node {
         &self,
         status: &MatchStatus,
     ) -> Result<Arc<[Member]>> {
-        let members = self.members(status.id.cell()).await?;
+        let members = self.members(self.cell_to_read(status.id)).await?;
         let leader = members.iter().find(|member| Some(member.info.id) == status.leader);
         match leader.filter(|leader| !leader.status.serving) {
             Some(leader) => {
@@ -124,8 +138,13 @@ impl Node {
     /// passes lead to their edges.
     pub(crate) async fn keep_looking_up_cells(&self) {
         let wanted = || &self.edge.foreign_cells() | &self.wanted_cells.all();
-        let look_up =
-            |cell| self.members(cell).map(move |_| self.wanted_cells.note_looked_up(cell));
+        let look_up = |cell| async move {
+            let has_failed = self.members(cell).await.is_err();
+            self.wanted_cells.note_looked_up(cell);
+            if has_failed {
+                tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+            }
+        };
         keep_looking_up(wanted, look_up).await
     }
 }

@@ -181,7 +181,7 @@ impl Node {
         lifetime: Duration,
     ) -> Result<Vec<Pass>> {
         let id = status.id;
-        let members = self.members(id.cell()).await?;
+        let members = self.members(self.cell_to_read(id)).await?;
         let others = {
             let view = self.membership.view();
             let mut cells = view.cells();

@@ -6,6 +6,7 @@
 
 use crate::admin::nothing_changed;
 use crate::envelope::Target;
+use crate::health::Evidence;
 use crate::leader::unexpected;
 use crate::members::ListMembers;
 use crate::rpc::Rpc;
@@ -30,7 +31,11 @@ pub async fn version(node: &Node, cell: CellId) -> u64 {
 
 /// Reads the record of `cell` in order to change it, unless it has changed since the order was given.
 async fn draft_as_of(node: &Node, cell: CellId, as_of: u64) -> Result<Draft<'_>> {
-    let draft = node.registry.draft(cell).await.map_err(etcd_failed)?;
+    unless_changed(node.registry.draft(cell).await.map_err(etcd_failed)?, as_of)
+}
+
+fn unless_changed(draft: Draft<'_>, as_of: u64) -> Result<Draft<'_>> {
+    let cell = draft.record.identity.cell;
     if draft.record.version != as_of {
         return Err(nothing_changed(format_args!(
             "the record of cell {cell} has changed since this order was given; give it again"
@@ -202,10 +207,17 @@ pub async fn retire(node: &Node, cell: CellId, accepts_loss: bool, as_of: u64) -
              node of another cell"
         )));
     }
-    if view.record(cell).is_none() {
-        return Err(Error::not_found(format_args!("no cell {cell} is known here")));
-    }
-    let mut draft = draft_as_of(node, cell, as_of).await?;
+    let mut draft = match view.record(cell) {
+        Some(_) => draft_as_of(node, cell, as_of).await?,
+        None => {
+            // A mistyped number must not be used up.
+            let reports = Evidence::gather(node).await.reports;
+            if !reports.iter().any(|it| it.unrecorded_cells.contains(&cell)) {
+                return Err(Error::not_found(format_args!("no cell {cell} is known here")));
+            }
+            unless_changed(node.registry.draft_unlisted(cell).await.map_err(etcd_failed)?, as_of)?
+        }
+    };
     if draft.record.retired {
         return Err(nothing_changed(format_args!("cell {cell} is already retired")));
     }

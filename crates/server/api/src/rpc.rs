@@ -59,6 +59,11 @@ pub trait Rpc: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
 
     /// Runs on the node that is called.
     fn handle(self, node: &Node) -> impl Future<Output = Result<Self::Response>> + Send;
+
+    /// Whether a host that is cut off from its cell would answer so. [`Node::call_cell`] then prefers another.
+    fn falls_short(_: &Self::Response) -> bool {
+        false
+    }
 }
 
 /// The start of the path of every RPC.
@@ -210,7 +215,14 @@ impl Node {
             let probe = |to| async move { self.call_at(&to, &ListMembers).await.map(|_| to) };
             return self.call_at(&self.at_any_host_of(cell, probe).await?, request).await;
         }
-        self.at_any_host_of(cell, |to| async move { self.call_at(&to, request).await }).await
+        let call = |to: Target| async move {
+            let response = self.call_at(&to, request).await?;
+            if R::falls_short(&response) {
+                self.membership.liveness().on_fell_short(&to.url);
+            }
+            Ok(response)
+        };
+        self.at_any_host_of(cell, call).await
     }
 
     pub(crate) fn is_host_of(&self, cell: CellId) -> bool {
@@ -275,7 +287,10 @@ async fn call_in_turn<T, F: Future<Output = Result<T>>>(
             Err(error) if error.code() == ProblemCode::Unavailable => last = error,
             answer => return answer,
         }
-        unanswered += u32::from(liveness.suspects_url(&url));
+        match liveness.suspects_url(&url) {
+            true => unanswered += 1,
+            false => liveness.on_fell_short(&url),
+        }
         if Instant::now() > deadline {
             break;
         }
@@ -305,6 +320,21 @@ mod tests {
         let urls = ["busy", "slow 1", "slow 2", "slow 3"].map(String::from).into();
         assert!(call_in_turn(urls, Identity::default(), liveness, call).await.is_ok());
         assert_eq!(*allowed_ms.lock().unwrap(), [1100, 1100, 2200, 4400]);
+    }
+
+    #[tokio::test]
+    async fn a_host_that_answers_but_cannot_serve_is_tried_last_and_not_taken_for_dead() {
+        let (liveness, mut urls) = (&Liveness::default(), ["cut off", "sound"].map(String::from));
+        let call = |to: Target| async move {
+            liveness.on_call(&to.url, true);
+            (to.url == "sound").then_some(()).ok_or(Error::unavailable("no leader"))
+        };
+        call_in_turn(urls.to_vec(), Identity::default(), liveness, call).await.unwrap();
+        assert!(!liveness.suspects_url("cut off"));
+        // It still answers probes.
+        liveness.on_call("cut off", true);
+        liveness.put_failed_last(&mut urls);
+        assert_eq!(urls, ["sound", "cut off"]);
     }
 
     #[tokio::test]

@@ -119,16 +119,30 @@ impl View {
     /// Whether there are sure to be no other cells: this node has heard of none, and knows its own
     /// cell well enough to say that nobody there follows etcd.
     pub fn is_only_cell(&self) -> bool {
-        let members = || self.entries().filter(|entry| !entry.removed);
         self.records.is_empty()
-            && members().any(|it| it != self.me() && it.is_host() && it.is_described())
-            && !members().any(|it| it.has_registry)
+            && self.has_heard_a_host
+            && !self.entries().any(|it| !it.removed && it.has_registry)
     }
 
-    /// This is false while there may be other cells and nothing has told this node of any.
+    /// This is false until etcd has told this process which cells there are, or else, if it cannot, a host has.
     pub fn knows_cells(&self) -> bool {
         let has_read_registry = self.me().has_registry && !self.awaits_registry;
-        !self.records.is_empty() || has_read_registry || self.is_only_cell()
+        let goes_by_hosts = !self.me().has_registry || self.registry_error.is_some();
+        has_read_registry
+            || goes_by_hosts && self.has_heard_a_host && !self.records.is_empty()
+            || self.is_only_cell()
+    }
+
+    /// Notes that `peer` has given its list of cells. That of a host which has yet to catch up says nothing.
+    pub(crate) fn note_list_from(&mut self, peer: NodeId) -> bool {
+        let is_founded = self.entries().any(|it| it.founding.is_some());
+        let counts =
+            self.entry(peer).is_some_and(|it| it.is_host() && it.founding.is_some() == is_founded);
+        counts && !std::mem::replace(&mut self.has_heard_a_host, true)
+    }
+
+    pub fn records(&self) -> Vec<CellRecord> {
+        self.records.values().cloned().collect()
     }
 
     pub fn record(&self, cell: CellId) -> Option<&CellRecord> {
@@ -143,20 +157,19 @@ impl View {
         self.records.keys().copied().filter(|&cell| self.is_retired(cell))
     }
 
-    /// As [`CellRecord::regions`]. In a cluster that has no records, each node goes by its own setting.
+    /// As [`CellRecord::regions`]. Until its own cell is listed, a node goes by the settings.
     pub fn regions(&self, cell: CellId) -> &[String] {
         match self.record(cell) {
             Some(record) => &record.regions,
-            None if self.records.is_empty() => self.region_setting.as_slice(),
-            None => &[],
+            None if cell != self.me().info.cell => &[],
+            None if self.region_of_hosts.is_some() => self.region_of_hosts.as_slice(),
+            None => self.region_setting.as_slice(),
         }
     }
 
     /// The region that `cell` is in now, if it has one.
     pub fn region(&self, cell: CellId) -> Option<&str> {
-        let is_unlisted = cell == self.me().info.cell && self.record(cell).is_none();
-        let setting = self.region_setting.as_ref().filter(|_| is_unlisted);
-        self.regions(cell).last().or(setting).map(String::as_str)
+        self.regions(cell).last().map(String::as_str)
     }
 
     pub fn stage(&self, cell: CellId) -> &Stage {
@@ -176,8 +189,18 @@ impl View {
         self.retired_cells().filter(|&cell| self.heir_of(cell) == self.me().info.cell).collect()
     }
 
+    /// Each retired cell, with the one that answers for it.
+    pub fn heirs(&self) -> Vec<(CellId, CellId)> {
+        self.retired_cells().map(|cell| (cell, self.heir_of(cell))).collect()
+    }
+
+    /// Whether this node knows of every retirement among another node's [`heirs`](Self::heirs) that concerns its cell.
+    pub fn knows_its_inheritance(&self, heirs: &[(CellId, CellId)]) -> bool {
+        heirs.iter().all(|&(cell, heir)| heir != self.me().info.cell || self.heir_of(cell) == heir)
+    }
+
     /// Takes a list of cells from a peer or from the disk.
-    pub(crate) fn merge_records(&mut self, records: Vec<CellRecord>) -> bool {
+    pub fn merge_records(&mut self, records: Vec<CellRecord>) -> bool {
         records.into_iter().fold(false, |changed, it| changed | self.merge_record(it))
     }
 

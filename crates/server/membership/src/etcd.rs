@@ -102,7 +102,11 @@ impl Etcd {
     ) -> Result<(T, Replies)> {
         let token = crate::lock(&self.token).clone();
         let refusal = match self.attempt(method, request, token).await {
-            Err(error) => error.downcast::<Refused>()?,
+            Err(error) => {
+                // A restored etcd does not refuse a token from its future, but waits to get there.
+                *crate::lock(&self.token) = None;
+                error.downcast::<Refused>()?
+            }
             answer => return answer,
         };
         let Some(credentials) = &self.credentials else {
@@ -241,6 +245,10 @@ mod tests {
         request: http::Request<h2::RecvStream>,
         mut respond: h2::server::SendResponse<prost::bytes::Bytes>,
     ) {
+        // A restored etcd waits until it has caught up with a token.
+        if request.headers().contains_key("token") {
+            return std::future::pending().await;
+        }
         let is_watch = request.uri().path().ends_with("Watch");
         let question = request.into_body().data().await.unwrap().unwrap();
         let mut body = respond.send_response(http::Response::new(()), false).unwrap();
@@ -274,6 +282,14 @@ mod tests {
         let _already_installed = rustls::crypto::ring::default_provider().install_default();
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).http2_prior_knowledge();
         Etcd::new(http.build().unwrap(), vec![endpoint], None)
+    }
+
+    #[tokio::test]
+    async fn a_token_that_got_no_answer_is_not_sent_again() {
+        let etcd = etcd_with_hung_watches().await;
+        *crate::lock(&etcd.token) = Some("from before the restore".into());
+        assert!(etcd.get_all("/cells/").await.is_err());
+        assert!(etcd.get_all("/cells/").await.is_ok());
     }
 
     #[tokio::test]

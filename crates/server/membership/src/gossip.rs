@@ -199,7 +199,11 @@ impl Membership {
         let (sent_at, mut serving_gateways) = (Instant::now(), Vec::new());
         let said = match self.send_to(node, &peer, &gossip).await {
             Ok(reply) => {
-                self.update(|view| view.merge_all(reply.entries) | view.merge_records(reply.cells));
+                self.update(|view| {
+                    view.merge_all(reply.entries)
+                        | view.merge_records(reply.cells)
+                        | view.note_list_from(peer.id)
+                });
                 self.versions().advance_to(reply.format_in_use);
                 serving_gateways = reply.serving_gateways;
                 Some((reply.status, reply.load))

@@ -45,6 +45,8 @@ pub struct Member {
 pub struct Liveness {
     /// The key is an API's URL, because nodes of other cells are known only by that.
     failed_at: Mutex<HashMap<String, Instant>>,
+    /// When each last answered that it could not do what was asked, as a host does that is cut off from its cell.
+    fell_short_at: Mutex<HashMap<String, Instant>>,
     /// When each last answered, and its quickest answer since the path became warm.
     answers: Mutex<HashMap<String, (Instant, Duration)>>,
     statuses: Mutex<HashMap<NodeId, Heard>>,
@@ -72,6 +74,13 @@ impl Liveness {
             failed_at.retain(|_, at| at.elapsed() < TRIED_LAST_FOR);
             failed_at.insert(url.into(), Instant::now());
         }
+    }
+
+    /// Has `url` tried after the other hosts that answer, until they have fallen short too.
+    pub fn on_fell_short(&self, url: &str) {
+        let mut fell_short_at = lock(&self.fell_short_at);
+        fell_short_at.retain(|_, at| at.elapsed() < TRIED_LAST_FOR);
+        fell_short_at.insert(url.into(), Instant::now());
     }
 
     /// Whether the latest call to `url` failed, and was recent.
@@ -105,8 +114,8 @@ impl Liveness {
 
     /// Moves the URLs whose latest call failed to the end, and the latest to fail to the very end.
     pub fn put_failed_last(&self, urls: &mut [String]) {
-        let failed_at = lock(&self.failed_at);
-        urls.sort_by_key(|url| failed_at.get(url).copied());
+        let (failed_at, fell_short_at) = (lock(&self.failed_at), lock(&self.fell_short_at));
+        urls.sort_by_key(|url| (failed_at.get(url).copied(), fell_short_at.get(url).copied()));
     }
 
     /// Like [`Liveness::suspects_url`], for a node's advertised API.

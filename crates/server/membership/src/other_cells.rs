@@ -9,39 +9,52 @@ use std::time::{Duration, Instant};
 
 const FRESH_FOR: Duration = Duration::from_secs(10);
 
-/// When each cell was last asked for its members.
+/// When each cell last gave its members, and the version of its record then. That rises when a host joins or moves.
 #[derive(Default)]
-pub(crate) struct Lookups(Mutex<HashMap<CellId, Instant>>);
-
-impl Lookups {
-    /// Returns true to one caller in each period. The others use the old list while it fetches.
-    fn claim(&self, cell: CellId) -> bool {
-        let mut asked_at = lock(&self.0);
-        let is_due = asked_at.get(&cell).is_none_or(|at| at.elapsed() >= FRESH_FOR);
-        if is_due {
-            asked_at.insert(cell, Instant::now());
-        }
-        is_due
-    }
-}
+pub(crate) struct Lookups(Mutex<HashMap<CellId, (Instant, Option<u64>)>>);
 
 impl Membership {
-    /// The members of another cell. `fetch` runs only if there is no fresh list here, and if it
-    /// fails, an old list is returned rather than its error.
+    /// The members of another cell. `fetch` runs unless there is a fresh list here. An older one is never
+    /// returned, since all the edges in it may be gone.
     pub async fn members_of_other_cell<E>(
         &self,
         cell: CellId,
         fetch: impl Future<Output = Result<Vec<Member>, E>>,
     ) -> Result<Arc<[Member]>, E> {
-        let cached = self.view().members_of_other_cell(cell);
-        if let (Some(members), false) = (&cached, self.0.lookups.claim(cell)) {
-            return Ok(members.clone());
+        let (last, view) = (lock(&self.0.lookups.0).get(&cell).copied(), self.view());
+        let version = view.record(cell).map(|it| it.version);
+        let is_fresh = last.is_some_and(|(at, then)| at.elapsed() < FRESH_FOR && then == version);
+        if let Some(members) = view.members_of_other_cell(cell).filter(|_| is_fresh) {
+            return Ok(members);
         }
-        let members: Arc<[Member]> = match fetch.await {
-            Ok(members) => members.into(),
-            Err(error) => return cached.ok_or(error),
-        };
+        let asked_at = Instant::now();
+        let members: Arc<[Member]> = fetch.await?.into();
         self.update(|view| view.set_members_of_other_cell(cell, members.clone()));
+        lock(&self.0.lookups.0).insert(cell, (asked_at, version));
         Ok(members)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::CellRecord;
+    use futures_util::FutureExt;
+    use ironfield_protocol::{Identity, NodeInfo};
+    use std::future::{pending, ready};
+
+    #[test]
+    fn nobody_is_given_a_list_from_before_the_cells_hosts_moved() {
+        let (membership, cell) = (Membership::new(NodeInfo::default()), CellId(1));
+        let after = |fetched| membership.members_of_other_cell(cell, ready(fetched)).now_or_never();
+        let is_cached =
+            || membership.members_of_other_cell::<()>(cell, pending()).now_or_never().is_some();
+        after(Ok(Vec::new()));
+        assert!(is_cached());
+        let identity = Identity { cell, ..Identity::default() };
+        let moved = CellRecord { identity, version: 2, ..CellRecord::default() };
+        membership.update(|view| view.merge_record(moved));
+        assert_eq!([is_cached(), is_cached()], [false; 2]);
+        assert!(matches!(after(Err(())), Some(Err(()))));
     }
 }

@@ -100,10 +100,30 @@ impl Registry {
     /// Reads the record of `cell` afresh, in order to change it. It reads the others too, since whoever hears
     /// of a retirement must know the cells that were listed before it.
     pub async fn draft(&self, cell: CellId) -> Result<Draft<'_>> {
+        self.draft_or(cell, None).await
+    }
+
+    /// The same, with a blank record if the cell has none.
+    pub async fn draft_unlisted(&self, cell: CellId) -> Result<Draft<'_>> {
+        let identity = self.membership.view().identity_of(cell, None);
+        self.draft_or(cell, Some(CellRecord { identity, ..CellRecord::default() })).await
+    }
+
+    /// Brings the view's records of cells up to date.
+    pub async fn refresh(&self) -> Result<()> {
+        self.read_cells().await.map(drop)
+    }
+
+    async fn read_cells(&self) -> Result<(&Etcd, Published)> {
         let etcd = self.etcd.as_ref().context("this host has no `--etcd`")?;
         let mut published = Published::new((self.secrets)());
         published.take_cells(&self.membership, etcd.get_all(CELLS).await?)?;
-        let record = self.membership.view().record(cell).cloned();
+        Ok((etcd, published))
+    }
+
+    async fn draft_or(&self, cell: CellId, blank: Option<CellRecord>) -> Result<Draft<'_>> {
+        let (etcd, published) = self.read_cells().await?;
+        let record = self.membership.view().record(cell).cloned().or(blank);
         let record = record.with_context(|| format!("cell {cell} has not been published"))?;
         let there = published.record(cell).map(|it| it.record.identity);
         ensure!(there.is_none_or(|it| it == record.identity), "it lists another cell {cell}");
@@ -130,7 +150,7 @@ impl Registry {
         }
     }
 
-    /// Only `health` reads it, so nobody is woken.
+    /// Nobody waits for it, so nobody is woken.
     fn note_error(&self, error: Option<String>) {
         self.membership.update(|view| {
             view.registry_error = error;
@@ -150,7 +170,7 @@ impl Registry {
         let (cells, mut cell_watch) = etcd.watch(CELLS).await?;
         published.take_cells(membership, cells)?;
         // After an outage or a change of keys, an etcd that lists no cell does not show that this is the first.
-        let is_first = !membership.view().knows_cells();
+        let is_first = membership.view().awaits_registry && membership.view().records.is_empty();
         if is_first && (began.elapsed() > OUTAGE_MIN || published.ignored > 0) {
             tracing::info!("etcd lists no cell; waiting for other cells to write themselves back");
             // Records come back one at a time, and any of them may show that this cell's number is taken.

@@ -57,6 +57,10 @@ pub struct View {
     pub(crate) other_cells: BTreeMap<CellId, Arc<[Member]>>,
     /// The region that this node was told its cell is in.
     pub region_setting: Option<String>,
+    /// The one that a host of its cell was told, if this node has had to ask.
+    pub region_of_hosts: Option<String>,
+    /// A host has told this process which cells it knows. What the disk says may be out of date.
+    pub(crate) has_heard_a_host: bool,
     /// This node has a registry, and has not yet read it.
     pub(crate) awaits_registry: bool,
     /// This node has seen its cell run without a registry, so the cell is its cluster's first.

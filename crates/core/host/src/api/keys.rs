@@ -40,7 +40,7 @@ pub struct KeyRequest {
     pub home: CellId,
     /// Every cell that the caller knows, and that may hold the key.
     pub cells: BTreeSet<CellId>,
-    /// Those that would be among them if they had not been retired.
+    /// The retired cells of every region, since a record may have lost its regions.
     pub retired: BTreeSet<CellId>,
     /// The region that the request names. Only the cells that have been in it hold the key.
     #[serde(default, with = "Since::<2>")]
@@ -50,7 +50,9 @@ pub struct KeyRequest {
 impl KeyRequest {
     /// A request for a key that nobody has. All that it does is to tell a cell of the others.
     pub fn introducing(home: CellId, known: &[KnownCell], region: Option<&String>) -> KeyRequest {
-        let known = known.iter().filter(|it| region.is_none_or(|name| it.regions.contains(name)));
+        let known = known.iter().filter(|it| {
+            it.state == CellState::Retired || region.is_none_or(|name| it.regions.contains(name))
+        });
         let ids = |is_retired| {
             let chosen = known.clone().filter(|it| is_retired == (it.state == CellState::Retired));
             chosen.map(|it| it.id).collect()

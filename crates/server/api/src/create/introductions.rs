@@ -42,9 +42,7 @@ impl Node {
     /// One for the keys that name no region, and one for each region. Only the lowest host that runs has any.
     fn introductions(&self) -> Vec<KeyRequest> {
         let (view, own) = (self.membership.view(), self.info.cell);
-        let mut hosts = self.own_hosts().into_iter();
-        let first = hosts.find(|it| self.is_me(it) || !self.membership.liveness().suspects(it));
-        if view.record(own).is_none() || !first.is_some_and(|it| self.is_me(&it)) {
+        if view.record(own).is_none() || !self.speaks_for_cell() {
             return Vec::new();
         }
         let (known, regions) = (self.known_cells(&view), view.regions(own).iter().map(Some));

@@ -18,11 +18,19 @@ pub fn nobody_clashes(evidence: &Evidence) -> Vec<Problem> {
 
 pub fn cell_is_listed(evidence: &Evidence) -> Vec<Problem> {
     let reasons: BTreeSet<_> = evidence.reports.iter().flat_map(|it| &it.unlisted).collect();
+    let others: BTreeSet<_> = evidence.reports.iter().flat_map(|it| &it.unrecorded_cells).collect();
+    let others = others.into_iter().map(|cell| {
+        ProblemName::CellUnlisted.says(format!(
+            "Keyed creates fail, since cell {cell} may hold their keys and etcd does not list it. Start \
+             that cell, or, if it is gone for good, run `ironfield admin retire-cell {cell} --accept-loss` in this one."
+        ))
+    });
     reasons
         .into_iter()
         .map(|why| {
             ProblemName::CellUnlisted.says(format!("The cell has not joined its cluster: {why}."))
         })
+        .chain(others)
         .collect()
 }
 

@@ -3,9 +3,9 @@
 use crate::rpc::Rpc;
 use crate::{Node, Result, telemetry};
 use ironfield_core_host::{Call, Overview, Reply};
-use ironfield_protocol::NodeInfo;
 use ironfield_protocol::api::{NodeState, NodeStatus};
 use ironfield_protocol::format::OptionalSince;
+use ironfield_protocol::{CellId, NodeInfo};
 use ironfield_server_membership::Load;
 use ironfield_server_net::keys::KeysSummary;
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,9 @@ pub struct NodeReport {
     /// The node's own setting.
     #[serde(default, with = "OptionalSince::<2>")]
     pub region: Option<String>,
+    /// The cells that the key group has heard of, and of which this host has no record.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub unrecorded_cells: Vec<CellId>,
 }
 
 impl NodeReport {
@@ -105,7 +108,11 @@ impl Rpc for GetReport {
         let is_due = view.me().founding.is_some() || view.registry_error.is_some();
         let unlisted = view.unlisted().filter(|_| node.host.is_some() && is_due);
         let cause = view.registry_error.as_ref().map(|it| format!(" ({it})")).unwrap_or_default();
+        let missed = node.missed_cells.lock().unwrap().clone().into_iter();
         Ok(NodeReport {
+            unrecorded_cells: missed
+                .filter(|&it| it != node.info.cell && view.record(it).is_none())
+                .collect(),
             region: view.region_setting.clone(),
             unlisted: unlisted.map(|why| format!("{why}{cause}")),
             status,

@@ -36,6 +36,9 @@ pub struct ReadResults {
     /// How long to wait for news, if there is none. A cell of format 1 answers at once.
     #[serde(default, with = "OptionalSince::<2>")]
     wait: Duration,
+    /// The retirements that the asking node knows of.
+    #[serde(default, with = "OptionalSince::<3>")]
+    heirs: Vec<(CellId, CellId)>,
 }
 
 impl ReadResults {
@@ -45,8 +48,9 @@ impl ReadResults {
         key: String,
         wants_cut_offs: bool,
         wait: Duration,
+        heirs: Vec<(CellId, CellId)>,
     ) -> Result<ReadResults> {
-        Ok(ReadResults { cell, cursor: Cursor::parse(text)?, key, wants_cut_offs, wait })
+        Ok(ReadResults { cell, cursor: Cursor::parse(text)?, key, wants_cut_offs, wait, heirs })
     }
 }
 
@@ -55,6 +59,12 @@ impl Rpc for ReadResults {
     type Response = Bytes;
 
     async fn handle(self, node: &Node) -> Result<Bytes> {
+        let (view, own) = (node.membership.view(), node.info.cell);
+        if view.heir_of(self.cell) != own || !view.knows_its_inheritance(&self.heirs) {
+            return Err(Error::unavailable(format_args!(
+                "cell {own} has yet to hear that it is an heir"
+            )));
+        }
         let wait = if node.format() >= Format(2) { self.wait } else { Duration::ZERO };
         let (until, mut news) = (Instant::now() + wait, node.host()?.archive.feed_news());
         let mut slot = node.limits.take(Resource::Survey).await?;

@@ -52,9 +52,16 @@ impl Node {
         loop {
             let asked = Instant::now();
             let wait = CALL_WAIT_MAX.min(until - asked);
-            let request =
-                ReadResults::from_cursor(cell, &query.cursor, key.clone(), query.cut_off, wait)?;
-            let json = self.call_cell(self.membership.view().heir_of(cell), &request).await?;
+            let view = self.membership.view();
+            let request = ReadResults::from_cursor(
+                cell,
+                &query.cursor,
+                key.clone(),
+                query.cut_off,
+                wait,
+                view.heirs(),
+            )?;
+            let json = self.call_cell(view.heir_of(cell), &request).await?;
             let has_caught_up = json.starts_with(EMPTY);
             if !has_caught_up && search.is_empty() {
                 return Ok(json);

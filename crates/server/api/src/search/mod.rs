@@ -50,16 +50,21 @@ impl SearchPage {
 impl Node {
     pub(crate) async fn search(&self, query: SearchQuery) -> Result<SearchPage> {
         let (mut filter, limit) = (query.filter()?, query.limit()?);
-        let cells = match query.cell {
-            Some(cell) => vec![self.membership.view().heir_of(cell)],
-            None => self.ensure_cells_known().map(|_| self.membership.view().cells())?,
-        };
+        if query.cell.is_none() {
+            self.ensure_cells_known()?;
+        }
+        let view = self.membership.view();
+        let cells = query.cell.map_or_else(|| view.cells(), |cell| vec![view.heir_of(cell)]);
         filter.cell = query.cell.filter(|cell| !cells.contains(cell));
         let _slot = self.limits.take(Resource::Search).await?;
         let (mut page, began) = (SearchPage::default(), Instant::now());
         let deadline = began + ANSWER_TIME;
         loop {
-            let search = Search { filter: filter.clone(), limit: limit - page.matches.len() };
+            let search = Search {
+                filter: filter.clone(),
+                limit: limit - page.matches.len(),
+                heirs: view.heirs(),
+            };
             let found = self.find_keys(&cells, search, deadline, &mut page).await?;
             filter.newest = self.add_statuses(found, deadline, &mut page).await;
             let is_full = page.matches.len() == limit || page.has_too_many_seats();

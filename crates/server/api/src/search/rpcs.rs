@@ -11,8 +11,8 @@ use futures_util::future::join_all;
 use ironfield_core_host::{Call, Listing, Reply};
 use ironfield_core_search::{Filter, Findings};
 use ironfield_protocol::api::{MatchStatus, ProblemCode};
-use ironfield_protocol::format::{Format, Needs};
-use ironfield_protocol::{MatchId, NodeId, NodeInfo};
+use ironfield_protocol::format::{Format, Needs, OptionalSince};
+use ironfield_protocol::{CellId, MatchId, NodeId, NodeInfo};
 use ironfield_server_archive::{self as archive, Lookup, indexers};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -22,6 +22,9 @@ use std::collections::BTreeSet;
 pub struct Search {
     pub filter: Filter,
     pub limit: usize,
+    /// The retirements that the asking node knows of.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub heirs: Vec<(CellId, CellId)>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -39,6 +42,10 @@ impl Rpc for SearchCell {
     const NAME: &str = "search";
     const SINCE: Format = Format(2);
     type Response = Part;
+
+    fn falls_short(part: &Part) -> bool {
+        !part.is_whole
+    }
 
     async fn handle(self, node: &Node) -> Result<Part> {
         let _slot = node.limits.take(Resource::Survey).await?;
@@ -163,9 +170,10 @@ impl Rpc for SearchStore {
     type Response = Part;
 
     async fn handle(self, node: &Node) -> Result<Part> {
+        let is_informed = node.membership.view().knows_its_inheritance(&self.0.heirs);
         let searched = node.host()?.archive.search(node, self.0.filter, self.0.limit).await;
         let (found, is_whole) = searched.map_err(crate::archive::failed)?;
-        Ok(Part { found, is_whole })
+        Ok(Part { found, is_whole: is_whole && is_informed })
     }
 }
 

@@ -1,3 +1,5 @@
+mod stale_views;
+
 use crate::forged_records::Intruder;
 use crate::lab::{Lab, tool, until};
 use crate::openapi::Answer;

@@ -20,7 +20,7 @@ fn relay(mut from: &TcpStream, mut to: &TcpStream, passes: impl Fn(&str) -> bool
 }
 
 /// A path to etcd on which watches of the cells hang. No cell's record is written until there are so many `watches`.
-fn path_with_hung_watches(etcd: SocketAddr, watches: usize) -> SocketAddr {
+pub fn path_with_hung_watches(etcd: SocketAddr, watches: usize) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (address, opened) = (listener.local_addr().unwrap(), Arc::new(AtomicUsize::new(0)));
     let serve = move |host: TcpStream| {

@@ -154,3 +154,12 @@ fn a_version_that_could_never_be_outbid_is_ignored() {
     assert!(!a.merge(Entry { version: u64::MAX, ..view(2, "b").me().clone() }));
     assert!(!a.merge_record(CellRecord { version: u64::MAX, ..CellRecord::default() }));
 }
+
+#[test]
+fn neither_a_hosts_call_nor_a_saved_copy_shows_which_cells_there_are() {
+    let mut starting = view(1, "a");
+    starting.merge(view(2, "b").me().clone());
+    assert!(!starting.is_only_cell());
+    starting.merge_record(CellRecord::default());
+    assert!(!starting.knows_cells());
+}
