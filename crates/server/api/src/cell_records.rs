@@ -33,8 +33,9 @@ impl Node {
             }
             if !untold.is_empty() && Instant::now() >= due && self.speaks_for_cell() {
                 let question = &HasVersions(told.clone());
-                let tell =
-                    |cell| async move { self.tell(cell, question).await.err().map(|_| cell) };
+                let tell = |cell| async move {
+                    self.announce_to(cell, question).await.err().map(|_| cell)
+                };
                 let outcomes = stream::iter(untold).map(tell).buffer_unordered(CELLS_AT_ONCE);
                 untold = outcomes.filter_map(std::future::ready).collect().await;
                 due = Instant::now() + RETRY_EVERY;
@@ -49,7 +50,7 @@ impl Node {
         first.is_some_and(|it| self.is_me(&it))
     }
 
-    async fn tell(&self, cell: CellId, question: &HasVersions) -> Result<()> {
+    async fn announce_to(&self, cell: CellId, question: &HasVersions) -> Result<()> {
         if self.call_cell(cell, question).await? {
             return Ok(());
         }

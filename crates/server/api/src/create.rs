@@ -106,10 +106,10 @@ impl Node {
             None if wanted.region.is_some() => self.ensure_cells_known()?,
             None => {}
         }
+        let no_such_region = self.check_region(&wanted).await?;
         if wanted.key.is_some() && wanted.cell != Some(self.info.cell) {
             self.ensure_others_know_own_cell()?;
         }
-        let no_such_region = self.check_region(&wanted).await?;
         let (view, mut rng) = (self.membership.view(), fastrand::Rng::new());
         let known = self.known_cells(&view);
         let near = region_for(&wanted, &view, &known);

@@ -136,16 +136,17 @@ impl Etcd {
         self.call("KV/DeleteRange", &Range { key: key.into(), ..Range::default() }).await
     }
 
-    /// Writes `value` if the key was last written at `revision`, which is 0 if there is no such key.
+    /// Writes all the values if each key was last written at its revision, which is 0 if there is no such key.
     /// Returns whether it did.
     pub(crate) async fn compare_and_put(
         &self,
-        key: String,
-        revision: u64,
-        value: Vec<u8>,
+        writes: Vec<(String, u64, Vec<u8>)>,
     ) -> Result<bool> {
-        let compare = Compare { target: MOD_REVISION, key: key.clone(), mod_revision: revision };
-        let success = Operation { put: Put { key, value } };
+        let step = |(key, mod_revision, value): (String, _, _)| {
+            let compare = Compare { target: MOD_REVISION, key: key.clone(), mod_revision };
+            (compare, Operation { put: Put { key, value } })
+        };
+        let (compare, success) = writes.into_iter().map(step).unzip();
         let Transacted { succeeded, .. } = self.call("KV/Txn", &Txn { compare, success }).await?;
         Ok(succeeded)
     }

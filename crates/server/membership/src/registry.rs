@@ -76,7 +76,8 @@ impl Draft<'_> {
     /// Writes the record as its next version. It fails if anybody else has written one meanwhile.
     pub async fn save(&mut self) -> Result<()> {
         self.record.version = self.record.version.saturating_add(1);
-        let written = self.registry.write(self.etcd, &mut self.published, self.record.clone());
+        let written =
+            self.registry.write(self.etcd, &mut self.published, vec![self.record.clone()]);
         ensure!(written.await?, "the cell's record has just changed; give the command again");
         Ok(())
     }
@@ -217,7 +218,9 @@ impl Registry {
             if std::mem::replace(pause, RETRY_MIN) != RETRY_MIN {
                 self.note_error(None);
             }
-            let due = published.missing_record(&view).zip(turn_to_publish(&view));
+            let due = Some(published.missing_records(&view))
+                .filter(|it| !it.is_empty())
+                .zip(turn_to_publish(&view));
             let (due, now) = (due.filter(|_| may_write), tokio::time::Instant::now());
             publish_at = due.as_ref().map(|(_, wait)| publish_at.unwrap_or(now + *wait));
             tokio::select! {
@@ -227,7 +230,7 @@ impl Registry {
                 changes = node_watch.next() => published.take_nodes(membership, changes?)?,
                 _ = local.changed() => {}
                 () = tokio::time::sleep_until(publish_at.unwrap_or(now)), if due.is_some() => {
-                    if let Some((record, _)) = due && !self.write(etcd, &mut published, record).await? {
+                    if let Some((records, _)) = due && !self.write(etcd, &mut published, records).await? {
                         publish_at = None;
                     }
                 }
@@ -241,17 +244,21 @@ impl Registry {
         }
     }
 
-    /// Writes `record` unless etcd's has changed meanwhile, and returns whether it did. So of two
+    /// Writes `records` unless etcd's have changed meanwhile, and returns whether it did. So of two
     /// cells with one number only one is ever published, and no retirement is overwritten.
     async fn write(
         &self,
         etcd: &Etcd,
         published: &mut Published,
-        record: CellRecord,
+        records: Vec<CellRecord>,
     ) -> Result<bool> {
-        let cell = record.identity.cell;
-        let json = published.secrets.sign(&cell_key(cell), &record)?;
-        if !etcd.compare_and_put(cell_key(cell), published.revision(cell), json).await? {
+        let signed = records.iter().map(|record| {
+            let cell = record.identity.cell;
+            let json = published.secrets.sign(&cell_key(cell), record)?;
+            Ok((cell_key(cell), published.revision(cell), json))
+        });
+        let writes = signed.collect::<Result<_>>()?;
+        if !etcd.compare_and_put(writes).await? {
             return Ok(false);
         }
         // Whoever knows a record must know all earlier ones, and the watch may be behind. Otherwise two cells

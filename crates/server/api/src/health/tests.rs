@@ -49,6 +49,7 @@ fn sound_cell() -> Evidence {
         let info = NodeInfo { id, peer_address: Some("host:7001".into()), ..NodeInfo::default() };
         NodeReport {
             region: None,
+            unrecorded_cells: Vec::new(),
             has_expired_certificate: false,
             keys: Default::default(),
             unix_s: Some(0),

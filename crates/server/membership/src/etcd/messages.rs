@@ -64,13 +64,13 @@ pub struct Put {
     pub value: Vec<u8>,
 }
 
-/// A transaction with one condition and one write.
+/// A transaction that makes all its writes if all its conditions hold.
 #[derive(Message)]
 pub struct Txn {
-    #[prost(message, required, tag = 1)]
-    pub compare: Compare,
-    #[prost(message, required, tag = 2)]
-    pub success: Operation,
+    #[prost(message, repeated, tag = 1)]
+    pub compare: Vec<Compare>,
+    #[prost(message, repeated, tag = 2)]
+    pub success: Vec<Operation>,
 }
 
 /// The `target` that compares the revision at which a key was last written.

@@ -10,6 +10,9 @@ use ironfield_protocol::{CellId, Identity, NodeId};
 use std::collections::BTreeMap;
 use std::str::FromStr;
 
+/// The most that etcd takes in one transaction, by default.
+const WRITES_AT_ONCE: usize = 128;
+
 /// This cell's entries and every cell's record, as read with `secrets`.
 pub(super) struct Published {
     pub secrets: Secrets,
@@ -127,11 +130,11 @@ impl Published {
         self.entries.extract_if(.., is_removed).map(|(id, _)| id).collect()
     }
 
-    /// A record that this node should write: this cell's own, or one that etcd lacks, has in an
+    /// The records that this node should write: this cell's own, and any that etcd lacks, has in an
     /// older version, or has under a key that is about to be retired. Every host must be a
     /// contact, since any of them may be the last that runs. Every node of the cluster is sent each
     /// new record, so a host that has left is not worth one.
-    pub fn missing_record(&self, view: &View) -> Option<CellRecord> {
+    pub fn missing_records(&self, view: &View) -> Vec<CellRecord> {
         let own = view.own_record().filter(|own| {
             view.record(own.identity.cell).is_none_or(|it| {
                 own.regions != it.regions
@@ -145,9 +148,11 @@ impl Published {
             }
             Some(there) => known.outranks(&there.record) || !there.will_last,
         };
-        // The choice is random so that the hosts of many cells share the work.
-        let due = Vec::from_iter(view.records.values().filter(is_due));
-        own.or_else(|| fastrand::choice(due).cloned())
+        // They go together, since whoever reads one must know all the cells that were listed before it.
+        let mut due = Vec::from_iter(view.records.values().filter(is_due));
+        due.retain(|it| own.is_none() || it.identity.cell != view.me().info.cell);
+        fastrand::shuffle(&mut due);
+        own.into_iter().chain(due.into_iter().cloned()).take(WRITES_AT_ONCE).collect()
     }
 }
 
@@ -176,12 +181,12 @@ mod tests {
     fn a_known_cell_outlasts_a_deleted_a_forged_a_replayed_and_a_strangers_record() {
         let (membership, known) = (Membership::new(NodeInfo::default()), record(7, 1, 5));
         let mut published = read(&membership, &known, 1);
-        assert_eq!(published.missing_record(&membership.view()), None);
+        assert_eq!(published.missing_records(&membership.view()), []);
         let deleted = Change { name: "7".into(), value: None, revision: 2 };
         published.take_cells(&membership, vec![deleted]).unwrap();
         let forged = read(&membership, &CellRecord { retired: true, ..record(7, 1, 6) }, 2);
         for published in [published, forged, read(&membership, &record(7, 1, 4), 1)] {
-            assert_eq!(published.missing_record(&membership.view()).as_ref(), Some(&known));
+            assert_eq!(published.missing_records(&membership.view()), std::slice::from_ref(&known));
         }
         read(&membership, &record(7, 2, 6), 1);
         assert_eq!(membership.view().record(CellId(7)), Some(&known));

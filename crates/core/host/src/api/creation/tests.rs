@@ -364,3 +364,18 @@ fn no_key_has_two_matches_however_tries_and_changes_interleave() {
     }
     assert!(made > 5 * seeds, "only {made} keys made a match");
 }
+
+#[test]
+#[should_panic(expected = "a second match")]
+fn a_key_that_a_build_of_format_1_tied_outlives_its_home() {
+    let mut cluster = Cluster::of(3);
+    cluster.introduce_all();
+    let (key, order) = (digest(0), cluster.order(0));
+    let candidate = MatchId::new(order[2], GroupId([0; 6]), 0);
+    // Such a build skips the cells between a key's home and its match.
+    for cell in [order[0], order[2]] {
+        cluster.answer(cell, &Call::Claim { key, request: key, candidate }).unwrap();
+    }
+    cluster.set(order[0].0, CellState::Retired);
+    assert_eq!(cluster.create(0..1), [candidate], "a second match");
+}

@@ -1,6 +1,7 @@
 //! What nodes answer while they, or etcd, have yet to hear of a change of cells.
 
 use super::{await_cells, init, start_etcd};
+use crate::forged_records::Intruder;
 use crate::hung_watches::path_with_hung_watches;
 use crate::lab::{Lab, until};
 use crate::openapi::Answer;
@@ -207,4 +208,20 @@ fn hosts_that_do_not_know_that_they_are_heirs_give_no_page_as_whole() {
         assert_eq!(lab.api(31).call(&format!("GET /v1/feed?cell={cell}")).status, 503);
     }
     assert!(lab.api(31).call("GET /v1/search").json::<Page>().incomplete_cells.contains(&1));
+}
+
+/// A new cell that read only some of them could take itself for the home of another's keys.
+#[test]
+fn an_emptied_etcd_gets_all_its_cells_back_at_once() {
+    let (lab, etcd, ports) = league(&[""; 2]);
+    drop(etcd);
+    let _etcd = start_etcd(&lab, "etcd-anew", ports);
+    let [first, second] = [b"cells/1", b"cells/2"].map(|key| {
+        until("it is back", || {
+            Intruder(ports[0]).call("range", key, json!({}))?["kvs"][0]
+                .get("create_revision")
+                .cloned()
+        })
+    });
+    assert_eq!(first, second);
 }
