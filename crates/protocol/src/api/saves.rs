@@ -35,6 +35,7 @@ pub struct ArchivedSnapshot {
     #[serde(default)]
     pub dissenters: SeatSet,
     /// The backers whose world may have come from an earlier snapshot, on others' word. A fork's referee does not blame them.
-    #[serde(skip)]
+    #[serde(default)]
+    #[cfg_attr(feature = "internal", serde(with = "crate::format::OptionalSince::<3>"))]
     pub second_hand: SeatSet,
 }
