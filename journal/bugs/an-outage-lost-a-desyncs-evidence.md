@@ -14,7 +14,7 @@ The match was retried more often than its evidence, so it was stored first and r
 
 The host keeps trying for a day, whoever leads the match by then, and at once when the match is stored. A leader that holds evidence does not release its match, for up to ten more minutes.
 
-A first fix left the retries with the sequencer, whose evidence any handover drops.
+A first fix left the retries with the sequencer, which still lost two matches of six. It apparently stopped once the vote on the state was forgotten, and any handover drops its evidence too.
 
 The evidence is still only in one host's memory. If that host stops once the match has ended, no player is left to ask. A cure would have to replicate states of up to 64 MiB, and has not been built.
 
