@@ -215,3 +215,22 @@ fn nothing_in_a_file_of_certificates_or_keys_is_skipped_without_a_word() {
         assert!(Keys::open(dir.path()).is_err(), "a key is left without its certificate");
     }
 }
+
+#[test]
+fn a_step_that_could_not_write_the_games_file_can_be_taken_again() {
+    let dir = tempfile::tempdir().unwrap();
+    Keys::generate(dir.path(), &[]).unwrap();
+    let shipped = || fs::read_to_string(dir.path().join(TRUST_FILE)).unwrap();
+    let obstacle = dir.path().join(format!("{TRUST_FILE}.new"));
+    for kind in [Kind::Authority, Kind::Datagram] {
+        for step in [RotationStep::Add, RotationStep::Use, RotationStep::Retire] {
+            let before = shipped();
+            fs::create_dir(&obstacle).unwrap();
+            keys::rotate(dir.path(), kind, step).unwrap_err();
+            fs::remove_dir(&obstacle).unwrap();
+            keys::rotate(dir.path(), kind, step).unwrap();
+            let is_unchanged = kind == Kind::Datagram && step != RotationStep::Add;
+            assert_eq!(shipped() == before, is_unchanged, "{kind:?} {step:?}");
+        }
+    }
+}

@@ -116,7 +116,7 @@ pub(super) fn generate(dir: &Path, names: &[String]) -> Result<(), KeysError> {
     for file in secret_files {
         write_secrets(&dir.join(file), &Ring::of(new_secret().map_err(at(dir))?))?;
     }
-    write(&dir.join(TRUST_FILE), &trust_pem(dir)?, PUBLIC)
+    write_trust(dir)
 }
 
 /// Takes one kind of key in `dir` through one step of its replacement.
@@ -125,6 +125,7 @@ pub fn rotate(dir: &Path, kind: Kind, step: RotationStep) -> Result<(), KeysErro
         let path = dir.join(file);
         let mut secrets = read_ring(&path)?;
         secrets.take(step, new_secret).map_err(at(&path))?;
+        write_trust(dir)?;
         write_secrets(&path, &secrets)
     };
     match kind {
@@ -135,14 +136,27 @@ pub fn rotate(dir: &Path, kind: Kind, step: RotationStep) -> Result<(), KeysErro
             write_secrets(&dir.join(scope.file()), &Ring::of(new_secret().map_err(at(dir))?))?;
         }
         Kind::Api(scope) => rotate_secrets(scope.file())?,
-        Kind::Datagram => rotate_secrets(DATAGRAM_FILE)?,
+        // The ring's file says which step is due. It is written last, so a step that was cut short can be taken again.
+        Kind::Datagram => {
+            let path = dir.join(DATAGRAM_FILE);
+            let mut secrets = read_ring(&path)?;
+            secrets.take(step, new_secret).map_err(at(&path))?;
+            write(&dir.join(TRUST_FILE), &trust_pem_with(dir, &secrets)?, PUBLIC)?;
+            write_secrets(&path, &secrets)?;
+        }
         Kind::Authority => {
             let path = dir.join(AUTHORITY_KEY_FILE);
             let (mut keys, names) = parse_authority(&read(&path)?).map_err(at(&path))?;
             keys.take(step, new_authority).map_err(at(&path))?;
-            write_authority(dir, &keys, &names)?;
+            write_certificates(dir, &keys, &names)?;
+            write_trust(dir)?;
+            write_authority_keys(dir, &keys, &names)?;
         }
     }
+    Ok(())
+}
+
+fn write_trust(dir: &Path) -> Result<(), KeysError> {
     write(&dir.join(TRUST_FILE), &trust_pem(dir)?, PUBLIC)
 }
 
@@ -172,8 +186,12 @@ fn check_names(names: &[String]) -> Result<(), String> {
 }
 
 pub(super) fn trust_pem(dir: &Path) -> Result<String, KeysError> {
+    trust_pem_with(dir, &read_ring(&dir.join(DATAGRAM_FILE))?)
+}
+
+fn trust_pem_with(dir: &Path, datagram_keys: &Ring<Secret>) -> Result<String, KeysError> {
     // Games are given this file after `add`, so it names the key that will outlast the rotation.
-    let secret = *read_ring(&dir.join(DATAGRAM_FILE))?.newest();
+    let secret = *datagram_keys.newest();
     let public = curve25519_dalek::MontgomeryPoint::mul_base_clamped(secret).to_bytes();
     let operators = dir.join(PUBLIC_AUTHORITY_FILE);
     let operators = operators
@@ -249,20 +267,31 @@ fn node_pem(authority: &KeyPair, names: &[String]) -> Result<String, rcgen::Erro
 }
 
 fn write_authority(dir: &Path, ring: &Ring<KeyPair>, names: &[String]) -> Result<(), KeysError> {
+    write_certificates(dir, ring, names)?;
+    write_authority_keys(dir, ring, names)
+}
+
+fn write_certificates(dir: &Path, ring: &Ring<KeyPair>, names: &[String]) -> Result<(), KeysError> {
     let keys = &ring.keys;
     let certify = |key| authority_params(key).self_signed(key).map(|certificate| certificate.pem());
     let certificates = keys.iter().map(certify).collect::<Result<String, _>>().map_err(at(dir))?;
     let node = node_pem(&keys[0], names).map_err(at(dir))?;
-    let mut private: String = keys.iter().map(KeyPair::serialize_pem).collect();
+    write(&dir.join(AUTHORITY_FILE), &certificates, PUBLIC)?;
+    write(&dir.join(NODE_FILE), &node, PRIVATE)
+}
+
+fn write_authority_keys(
+    dir: &Path,
+    ring: &Ring<KeyPair>,
+    names: &[String],
+) -> Result<(), KeysError> {
+    let mut private: String = ring.keys.iter().map(KeyPair::serialize_pem).collect();
     if !names.is_empty() {
         private += &block(NAMES_TAG, names.join("\n").as_bytes());
     }
     if ring.is_second_old {
         private += &block(SECOND_IS_OLD_TAG, b"yes");
     }
-    write(&dir.join(AUTHORITY_FILE), &certificates, PUBLIC)?;
-    write(&dir.join(NODE_FILE), &node, PRIVATE)?;
-    // This file says which step is due, so a step that was cut short can be taken again.
     write(&dir.join(AUTHORITY_KEY_FILE), &private, PRIVATE)
 }
 
