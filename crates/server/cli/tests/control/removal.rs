@@ -175,3 +175,16 @@ fn a_drained_host_is_not_said_to_be_safe_to_stop_once_its_groups_need_it() {
     lab.start(2);
     until("it shows the cell, as it does on success", || has_said("Cell 0"));
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "its groups do not object")]
+fn a_host_is_not_drained_while_its_groups_have_no_majority_even_with_it() {
+    let mut lab = a_grown_cell_with_a_live_match();
+    [2, 3].into_iter().for_each(|host| lab.kill(host));
+    lab.await_problem(1, "with no leader");
+    for _ in 0..20 {
+        let answer = text(&lab.run(1, "admin drain 1"));
+        assert!(answer.contains("would lose their majority"), "its groups do not object: {answer}");
+    }
+}

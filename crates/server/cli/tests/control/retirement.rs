@@ -190,3 +190,17 @@ fn a_cell_is_not_closed_while_a_group_may_be_gone_without_a_trace() {
         lab.run(11, "admin close-cell 2").status.success().then_some(())
     });
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the suspension is denied")]
+fn a_node_that_is_kept_to_format_1_shows_all_of_another_cells_status() {
+    let (lab, _etcd) = two_cells("--format-max=1");
+    let (kept, own) = (lab.api(11), lab.api(21));
+    let id = own.create("suspended", json!({ "cell": 2 })).status.id;
+    for verb in ["start", "suspend"] {
+        let path = format!("/v1/matches/{id}/{verb}");
+        until(verb, || (own.post(&path, json!({})).status == 200).then_some(()));
+    }
+    assert!(kept.status_once(id, |_| true).suspended, "the suspension is denied");
+}

@@ -108,3 +108,23 @@ fn data_from_before_formats_had_numbers_is_refused_untouched() {
     lab.plan(1, "host", "--peer=2@127.0.0.1:1@127.0.0.1:2");
     assert_refuses_its_disk(&mut lab, 1, "it has no format number");
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "no 409 for start")]
+fn orders_of_format_2_get_a_409_though_the_leader_is_too_old_to_read_them() {
+    let old = "--format-max=1";
+    let lab = Lab::new(false).with_unwell_hosts(["--avoid-leading", old, old]);
+    let api = lab.api(1);
+    let id = api.create_running("old");
+    api.status_once(id, |it| it.leader.is_some_and(|host| host.0 != 1));
+    let orders = [
+        ("start", serde_json::json!({})),
+        ("inputs", serde_json::json!({ "payload": "00" })),
+        ("seats/0/assign", serde_json::json!({ "player": "ann" })),
+    ];
+    for (verb, body) in orders {
+        let path = format!("/v1/matches/{id}/{verb}");
+        assert_eq!(api.post(&path, body).status, 409, "no 409 for {verb}");
+    }
+}
