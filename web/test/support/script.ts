@@ -30,7 +30,12 @@ export const items = {
   requestedEnding: Uint8Array.of(1, 10, 0),
   ended: Uint8Array.of(1, 11, 0),
   diverged(turn: number, hashes: bigint[], seats = [...hashes.keys()]) {
-    const to = new Writer().u32(1).u32(9).u32(turn).u8(0).u32(hashes.length);
+    const all = [...new Set(seats)];
+    const against = (hash: bigint) =>
+      all.filter((seat) => hashes.some((it, at) => seats[at] === seat && it !== hash));
+    const minority = hashes.map(against).find((it) => 2 * it.length < all.length) ?? [];
+    const bits = minority.reduce((sum, seat) => sum | (1 << seat), 0);
+    const to = new Writer().u32(1).u32(9).u32(turn).u8(bits).u32(hashes.length);
     hashes.forEach((hash, at) => to.u8(seats[at]!).hash(hash));
     return to.finish();
   },
