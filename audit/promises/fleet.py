@@ -92,14 +92,16 @@ async def lose_cell(nemesis: Nemesis, kind: str, number: int) -> None:
     faults = (
         [nemesis.harm(kind, first, 7.0, rest)] if kind == "split" else [nemesis.harm(kind, it, 7.0) for it in nodes]
     )
+    # A node that is added from now on is not cut off from that cell.
+    others = [node for node in cell.nodes if node not in nodes]
     outage = gather(*faults)
     await sleep(1.5)
-    other = nemesis.random.choice([host for host in cell.nodes if host not in nodes])
+    other = nemesis.random.choice(others)
     code, page = await cell.http(other, "GET", "/v1/matches?search=nobody", timeout=5)
     expect(
         "Q128",
         code == 200 and number in page["unreachable_cells"],
-        f"without cell {number}, a listing got {code} {page}",
+        f"without cell {number}, a listing at node {other} got {code} {page}",
     )
     await outage
 
