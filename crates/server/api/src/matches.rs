@@ -153,8 +153,9 @@ impl Node {
         if search.len() > LABEL_BYTES_MAX {
             return Err(Error::bad_request("`search` is longer than any label"));
         }
-        if query.cell.is_none() {
-            self.ensure_cells_known()?;
+        let known = query.cell.map_or_else(|| self.ensure_cells_known(), |_| Ok(()));
+        if !self.membership.view().has_no_sign_of_other_cells() {
+            known.clone()?;
         }
         let mut cells = query.cell.map_or_else(|| self.membership.view().cells(), |c| vec![c]);
         // A retired cell has no live match.
@@ -192,6 +193,10 @@ impl Node {
                 break;
             }
             width = CELLS_AT_ONCE.min(width * 4);
+        }
+        // A lone cell's page may instead name the hosts that could have told of other cells.
+        if page.unreachable.is_empty() {
+            known?;
         }
         Ok(page)
     }

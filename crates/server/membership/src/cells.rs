@@ -119,9 +119,11 @@ impl View {
     /// Whether there are sure to be no other cells: this node has heard of none, and knows its own
     /// cell well enough to say that nobody there follows etcd.
     pub fn is_only_cell(&self) -> bool {
-        self.records.is_empty()
-            && self.has_heard_a_host
-            && !self.entries().any(|it| !it.removed && it.has_registry)
+        self.has_heard_a_host && self.has_no_sign_of_other_cells()
+    }
+
+    pub fn has_no_sign_of_other_cells(&self) -> bool {
+        self.records.is_empty() && !self.entries().any(|it| !it.removed && it.has_registry)
     }
 
     /// This is false until etcd has told this process which cells there are, or else, if it cannot, a host has.
