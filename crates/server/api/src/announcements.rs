@@ -21,6 +21,10 @@ impl Rpc for Announce {
     const SINCE: Format = Format(2);
     type Response = (TurnNumber, MatchStatus);
 
+    fn needs(&self) -> Format {
+        Self::SINCE
+    }
+
     async fn handle(self, node: &Node) -> Result<Self::Response> {
         match at_leader(node, self.0, self.1).await? {
             Reply::Announced(_, turn, status) => Ok((turn, *status)),

@@ -96,6 +96,10 @@ impl Rpc for Request {
     const SINCE: Format = Format(2);
     type Response = Decommission;
 
+    fn needs(&self) -> Format {
+        Self::SINCE
+    }
+
     async fn handle(self, node: &Node) -> Result<Decommission> {
         let Request { host, as_of } = self;
         let inquiry = Inquiry::hold(node, host).await;

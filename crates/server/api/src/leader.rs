@@ -5,7 +5,7 @@ use crate::http::Resource;
 use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Refusal, Reply};
-use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::api::{MatchStatus, ProblemCode};
 use ironfield_protocol::{GroupId, MatchId, NodeId, NodeInfo, frame};
 use ironfield_server_membership::Stage;
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,10 @@ pub struct AtCore(pub Call);
 impl Rpc for AtCore {
     const NAME: &str = "core";
     type Response = CoreResult;
+
+    fn is_shown(&self) -> bool {
+        matches!(self.0, Call::Inspect(_) | Call::End(_) | Call::Create { .. })
+    }
 
     async fn handle(self, node: &Node) -> Result<CoreResult> {
         if let Call::Preload { turns, .. } = &self.0 {
@@ -102,6 +106,7 @@ impl Rpc for AtLeader {
                     Error::unavailable("the group's leader cannot be found just now")
                 }
                 Ok(Err(refusal @ Refusal::Unavailable)) => refusal.into(),
+                Err(error) if error.code() == ProblemCode::Conflict => return Err(error),
                 Err(error) => error,
                 Ok(result) => {
                     if let (Some(group), Ok(_)) = (group, &result) {

@@ -35,6 +35,10 @@ impl Rpc for Inspect {
     const NAME: &str = "inspect";
     type Response = MatchStatus;
 
+    fn is_shown(&self) -> bool {
+        true
+    }
+
     async fn handle(self, node: &Node) -> Result<MatchStatus> {
         status_after(node, self.0, Call::Inspect(self.0)).await
     }
@@ -47,6 +51,10 @@ pub struct End(pub MatchId);
 impl Rpc for End {
     const NAME: &str = "end";
     type Response = MatchStatus;
+
+    fn is_shown(&self) -> bool {
+        true
+    }
 
     async fn handle(self, node: &Node) -> Result<MatchStatus> {
         status_after(node, self.0, Call::End(self.0)).await
@@ -218,6 +226,10 @@ pub struct List {
 impl Rpc for List {
     const NAME: &str = "list";
     type Response = MatchPage;
+
+    fn is_shown(&self) -> bool {
+        true
+    }
 
     fn falls_short(page: &MatchPage) -> bool {
         page.unreachable.len() > 1

@@ -25,6 +25,10 @@ impl Rpc for Officiate {
     const NAME: &str = "officiate";
     type Response = MatchStatus;
 
+    fn is_shown(&self) -> bool {
+        true
+    }
+
     async fn handle(self, node: &Node) -> Result<MatchStatus> {
         status_in(at_leader(node, self.0, self.1).await?)
     }

@@ -52,12 +52,14 @@ async fn move_to(draft: &mut Draft<'_>, stage: Stage) -> Result<()> {
 
 /// Closes this node's cell to new matches. It succeeds only once the cell may be stopped.
 pub async fn close(node: &Node, as_of: u64) -> Result<()> {
-    let (view, cell) = (node.membership.view(), node.info.cell);
-    if !view.cells().into_iter().any(|other| other != cell && *view.stage(other) == Stage::Open) {
-        return Err(nothing_changed("no other cell is open to take the new matches"));
-    }
-    let mut draft = draft_as_of(node, cell, as_of).await?;
+    ensure_another_is_open(node)?;
+    let mut draft = draft_as_of(node, node.info.cell, as_of).await?;
+    let was_open = draft.record.stage == Stage::Open;
     move_to(&mut draft, Stage::Closed).await?;
+    // That has read every record again. So of two cells that close at once, at least one sees the other.
+    if was_open && let Err(refusal) = ensure_another_is_open(node) {
+        return move_to(&mut draft, Stage::Open).await.and(Err(refusal));
+    }
     confirm_empty(node, &draft.record).await?;
     // A create that was under way may have finished since its host was asked.
     move_to(&mut draft, Stage::Sealed).await?;
@@ -68,6 +70,15 @@ pub async fn close(node: &Node, as_of: u64) -> Result<()> {
     match empty.await {
         Ok(empty) => move_to(&mut draft, empty).await,
         Err(why) => move_to(&mut draft, Stage::Closed).await.and(Err(why)),
+    }
+}
+
+fn ensure_another_is_open(node: &Node) -> Result<()> {
+    let view = node.membership.view();
+    let is_open = |other| other != node.info.cell && *view.stage(other) == Stage::Open;
+    match view.cells().into_iter().any(is_open) {
+        true => Ok(()),
+        false => Err(nothing_changed("no other cell is open to take the new matches")),
     }
 }
 

@@ -11,6 +11,7 @@
 //!
 //! A request is tagged with the newest format that the caller speaks, and is answered in that
 //! format. An older node refuses it in its own newest format, and is then called again in that one.
+//! If the request cannot be said in that one, the node's cell cannot carry it out either, so it is refused for good.
 
 mod reach;
 
@@ -56,6 +57,18 @@ pub trait Rpc: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
     /// call that was answered, even with a refusal, has no second copy that could arrive later.
     const IS_REPEATABLE: bool = true;
     type Response: Serialize + DeserializeOwned + Send;
+
+    /// Whether its answer is shown to the API's caller, who must not get defaults for what an older format leaves out.
+    /// Both ends then speak their build's newest format, whatever `format_max` says. What is stored stays in the cell's.
+    fn is_shown(&self) -> bool {
+        false
+    }
+
+    /// The format that every node of the called cell must speak for this request. If either end is older, that is a
+    /// `conflict`, and no other host is tried.
+    fn needs(&self) -> Format {
+        Format::FIRST
+    }
 
     /// Runs on the node that is called.
     fn handle(self, node: &Node) -> impl Future<Output = Result<Self::Response>> + Send;
@@ -123,7 +136,10 @@ impl PeerClient {
 /// The receiving half of [`Node::call_at`].
 pub async fn serve<R: Rpc>(node: &Node, body: Bytes) -> Vec<u8> {
     let newest = node.membership.versions().newest();
-    let (format, answer) = match newest.read_tagged::<R>(&body) {
+    let read = newest.max(Format::NEWEST).read_tagged::<R>(&body).and_then(|(format, request)| {
+        node.newest_format_for(&request).can_read(format).map(|()| (format, request))
+    });
+    let (format, answer) = match read {
         Ok((format, request)) => (format, request.handle(node).await),
         Err(why) => {
             let format = body.first().map_or(newest, |&asked_in| newest.min(Format(asked_in)));
@@ -135,6 +151,11 @@ pub async fn serve<R: Rpc>(node: &Node, body: Bytes) -> Vec<u8> {
 }
 
 impl Node {
+    fn newest_format_for(&self, request: &impl Rpc) -> Format {
+        let allowed = self.membership.versions().newest();
+        if request.is_shown() { allowed.max(Format::NEWEST) } else { allowed }
+    }
+
     /// Calls one node, which may be this one.
     pub(crate) async fn call<R: Rpc>(&self, to: &NodeInfo, request: &R) -> Result<R::Response> {
         if self.is_me(to) {
@@ -156,14 +177,20 @@ impl Node {
         request: &R,
     ) -> Result<Option<R::Response>> {
         let url = &to.url;
-        let mut format = self.membership.versions().newest();
+        let mut format = self.newest_format_for(request);
+        let too_old = || match request.needs() {
+            Format::FIRST => Ok(None),
+            needed => Err(Error::conflict(format_args!(
+                "that was not passed on to {url}, and cannot be done until every node is upgraded and speaks format {needed}"
+            ))),
+        };
         loop {
-            if format < R::SINCE {
-                return Ok(None);
+            if format < R::SINCE.max(request.needs()) {
+                return too_old();
             }
-            let request = format.try_tagged(request).map_err(Error::unavailable)?;
+            let encoded = format.try_tagged(request).map_err(Error::conflict)?;
             let began = Instant::now();
-            let sent = self.exchange(to, &path::<R>(), request).await;
+            let sent = self.exchange(to, &path::<R>(), encoded).await;
             if sent.is_ok() {
                 self.membership.liveness().on_answer_after(url, began.elapsed());
             }
@@ -172,7 +199,7 @@ impl Node {
                 Error::caused_by(format_args!("the node at {url} does not answer"), error)
             })?;
             // A node that is older than this call has no route for it.
-            let Some(body) = body else { return Ok(None) };
+            let Some(body) = body else { return too_old() };
             match format
                 .read_tagged::<Result<_>>(&body)
                 .map_err(|error| Error::caused_by(url, error))?

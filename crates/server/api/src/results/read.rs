@@ -58,6 +58,10 @@ impl Rpc for ReadResults {
     const NAME: &str = "feed";
     type Response = Bytes;
 
+    fn is_shown(&self) -> bool {
+        true
+    }
+
     async fn handle(self, node: &Node) -> Result<Bytes> {
         let (view, own) = (node.membership.view(), node.info.cell);
         if view.heir_of(self.cell) != own || !view.knows_its_inheritance(&self.heirs) {

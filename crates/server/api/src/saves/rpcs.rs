@@ -24,6 +24,10 @@ impl Rpc for EnsureUpgraded {
     const SINCE: Format = Format(2);
     type Response = Needs<2>;
 
+    fn needs(&self) -> Format {
+        Self::SINCE
+    }
+
     async fn handle(self, node: &Node) -> Result<Needs<2>> {
         let needs = Needs::met_by(Format::NEWEST).ok_or_else(unexpected)?;
         let Reply::Done = node.host()?.core.call(Call::MaySave(needs)).await? else {

@@ -4,8 +4,10 @@ use crate::archive_faults::folder;
 use crate::cells::{await_cells, init, join, start_etcd};
 use crate::lab::{Lab, text, until};
 use crate::search::{Page, labels};
+use crate::upgrades::await_format;
 use ironfield_loadtest::cluster::{ChildGuard, disk};
 use ironfield_protocol::api::{FeedEvent, FeedPage, ProblemCode};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, MatchId};
 use serde_json::json;
 
@@ -191,9 +193,7 @@ fn a_cell_is_not_closed_while_a_group_may_be_gone_without_a_trace() {
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the suspension is denied")]
 fn a_node_that_is_kept_to_format_1_shows_all_of_another_cells_status() {
     let (lab, _etcd) = two_cells("--format-max=1");
     let (kept, own) = (lab.api(11), lab.api(21));
@@ -203,4 +203,46 @@ fn a_node_that_is_kept_to_format_1_shows_all_of_another_cells_status() {
         until(verb, || (own.post(&path, json!({})).status == 200).then_some(()));
     }
     assert!(kept.status_once(id, |_| true).suspended, "the suspension is denied");
+}
+
+#[test]
+fn two_cells_that_are_closed_at_once_leave_one_open() {
+    let ((lab, _etcd), start) = (two_cells(""), std::sync::Barrier::new(2));
+    let order = |method: &str, cell: u32| {
+        let api = lab.api(10 * cell + 1);
+        start.wait();
+        api.call(&format!("{method} /v1/cells/{cell}/close")).status
+    };
+    let to_both = |method| {
+        std::thread::scope(|scope| {
+            [1, 2].map(|cell| scope.spawn(move || order(method, cell))).map(|it| it.join().unwrap())
+        })
+    };
+    for _ in 0..5 {
+        to_both("POST");
+        assert_ne!(to_both("DELETE"), [200, 200], "both were closed");
+    }
+}
+
+#[test]
+fn a_node_that_is_kept_to_format_1_shows_the_cut_offs_in_another_cells_feed() {
+    let (mut lab, _etcd) = two_cells("--format-max=1");
+    await_format(&lab, LEAVING.into_iter(), Format::NEWEST);
+    let body = json!({ "cell": 2, "spec": { "start_timeout_s": 0 } });
+    let id = lab.api(21).create("cut off", body).status.id;
+    lab.api(21).status_once(id, |it| it.room.turns > 20);
+    [22, 23].into_iter().for_each(|host| lab.kill(host));
+    for host in [22, 23] {
+        std::fs::remove_dir_all(lab.path(&format!("data-{host}"))).unwrap();
+        lab.start(host);
+    }
+    let first_page_has_it = |node| {
+        let page: FeedPage = lab.api(node).try_get("/v1/feed?cell=2&cut_off=true")?;
+        Some(page.events.iter().any(|it| matches!(it, FeedEvent::CutOff { .. })))
+    };
+    until("its own cell tells of the cut-off", || {
+        lab.run(21, "admin accept-damage --all --yes");
+        first_page_has_it(21)?.then_some(())
+    });
+    assert!(until("a page", || first_page_has_it(11)), "the cut-off is skipped");
 }

@@ -1,7 +1,7 @@
 //! An upgrade on real processes. The newer build is this one, speaking the rehearsal's format.
 
 use crate::lab::{Lab, until};
-use ironfield_protocol::api::{NodeStatus, NodeVersion};
+use ironfield_protocol::api::{NodeStatus, NodeVersion, ProblemCode};
 use ironfield_protocol::format::Format;
 use std::collections::BTreeMap;
 use std::fs;
@@ -109,9 +109,7 @@ fn data_from_before_formats_had_numbers_is_refused_untouched() {
     assert_refuses_its_disk(&mut lab, 1, "it has no format number");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "no 409 for start")]
 fn orders_of_format_2_get_a_409_though_the_leader_is_too_old_to_read_them() {
     let old = "--format-max=1";
     let lab = Lab::new(false).with_unwell_hosts(["--avoid-leading", old, old]);
@@ -127,4 +125,48 @@ fn orders_of_format_2_get_a_409_though_the_leader_is_too_old_to_read_them() {
         let path = format!("/v1/matches/{id}/{verb}");
         assert_eq!(api.post(&path, body).status, 409, "no 409 for {verb}");
     }
+}
+
+/// Hosts of format 1, and a gateway that has been upgraded.
+fn old_hosts_and_a_new_gateway() -> Lab {
+    let mut lab = Lab::new(false).with_cell("--format-max=1");
+    lab.plan(GATEWAY, "gateway", &lab.as_peer(1));
+    lab.start(GATEWAY);
+    lab.await_members(GATEWAY, 4);
+    lab
+}
+
+/// These hosts would refuse too, unlike a real build of format 1. So the words must be the gateway's own.
+#[test]
+fn no_acceptance_of_a_loss_is_forwarded_to_a_host_of_format_1() {
+    let lab = old_hosts_and_a_new_gateway();
+    let api = lab.api(GATEWAY);
+    let group = api.create_running("old").group();
+    for order in ["nodes/3/accept-loss".to_owned(), format!("groups/{group}/accept-damage")] {
+        let answer = api.call(&format!("POST /v1/{order}"));
+        answer.assert_refused(409, ProblemCode::Conflict, "was not passed on");
+    }
+}
+
+#[test]
+fn hosts_that_are_kept_to_format_1_give_the_same_replay() {
+    let lab = Lab::new(false).with_cell("--format-max=1");
+    let api = lab.api(1);
+    let spec = serde_json::json!({
+        "seats": 3, "turn_hz": 50, "start_timeout_s": 0, "snapshot_every_turns": 20
+    });
+    let created = api.create("kept", serde_json::json!({ "spec": spec }));
+    let id = created.status.id;
+    // The third seat vouches for no snapshot, so the replay's remarks list them.
+    let players = [0, 1].map(|seat| crate::player::play(&created.passes[seat], true));
+    api.status_once(id, |it| !it.room.snapshots.is_empty());
+    crate::saves::post(&api, id, "end", None, serde_json::json!({})).bytes();
+    let replays = [1, 2, 3].map(|host| {
+        let (api, line) = (lab.api(host), format!("GET /v1/matches/{id}/replay?version=2"));
+        let status = api.status_once(id, |_| true);
+        assert!(!status.room.remarks.snapshots.is_empty(), "host {host} leaves snapshots out");
+        until(&line, || api.try_send(&line, None, vec![]).filter(|it| it.status != 503)).bytes()
+    });
+    assert!(replays.iter().all(|it| *it == replays[0]), "the replays differ");
+    players.into_iter().for_each(|it| drop(it.join().unwrap()));
 }
