@@ -1,6 +1,8 @@
 //! What an origin's head says of a match that is over.
 
-use ironfield_core_origin::{Effect, Origin, Replay, Request, RequestId, TICK, ViewId, ticket};
+use ironfield_core_origin::{
+    Effect, Origin, Refusal, Replay, Request, RequestId, TICK, ViewId, ticket,
+};
 use ironfield_protocol::broadcast::{File, Head, Stage};
 use ironfield_protocol::client::{
     ClientMessage, CloseReason, ServerMessage, Start, Welcome, cut_off_detail,
@@ -22,6 +24,9 @@ struct Rig {
     lifting: Option<ViewId>,
     refusal: Option<CloseReason>,
     is_archived: bool,
+    /// Why there is no replay, if there is none.
+    no_replay: Option<Refusal>,
+    last_status: u16,
 }
 
 impl Rig {
@@ -35,6 +40,8 @@ impl Rig {
             lifting: None,
             refusal: None,
             is_archived: false,
+            no_replay: None,
+            last_status: 0,
         }
     }
 
@@ -88,9 +95,14 @@ impl Rig {
                         let Rig { stage, is_archived, .. } = *self;
                         let replay =
                             Replay { spec: MatchSpec::default(), turns: TURNS, stage, is_archived };
-                        self.origin.replay_found(self.now, id, Ok(replay));
+                        self.origin.replay_found(
+                            self.now,
+                            id,
+                            self.no_replay.map_or(Ok(replay), Err),
+                        );
                     }
                     Effect::Answer(_, it) => {
+                        self.last_status = it.status;
                         head =
                             File::Head.contents(ID, &it.body).map(|it| frame::decode(it).unwrap())
                     }
@@ -131,5 +143,15 @@ fn a_match_that_no_edge_can_serve_comes_from_its_replay() {
     for (why, is_archived) in [(CloseReason::NoSuchMatch, false), (CloseReason::Overloaded, true)] {
         let mut rig = Rig { refusal: Some(why), is_archived, ..Rig::new(Stage::Ended, 0) };
         assert_eq!(rig.head().map(|it| (it.turns, it.withdrawn)), Some((TURNS, None)));
+    }
+}
+
+#[test]
+fn a_viewer_of_a_match_that_has_expired_or_was_lost_in_a_seal_is_not_told_to_retry() {
+    for (why, status) in [(Refusal::NoSuchMatch, 410), (Refusal::TurnsLost, 409)] {
+        let refusal = Some(CloseReason::NoSuchMatch);
+        let mut rig = Rig { refusal, no_replay: Some(why), ..Rig::new(Stage::Ended, 0) };
+        assert!(rig.head().is_none());
+        assert_eq!(rig.last_status, status);
     }
 }

@@ -94,8 +94,8 @@ impl Referee {
             // The seats disagree, or too few have spoken. Only the game itself can say who won.
             _ => {
                 let file = match self.get(&format!("/v1/matches/{id}/replay?version=2")) {
-                    // A 404 is certain, so to ask again would only hold up the rest of the feed.
-                    Err(error) if error.status() == Some(reqwest::StatusCode::NOT_FOUND) => {
+                    // A 404 or a 409 is certain, so to ask again would only hold up the rest of the feed.
+                    Err(error) if matches!(error.status().map(u16::from), Some(404 | 409)) => {
                         return Ok("void, since the replay is gone".into());
                     }
                     answer => answer?.bytes()?,

@@ -16,7 +16,7 @@ use ironfield_core_host::{
     Call, CellState, Creation, KnownCell, LABEL_BYTES_MAX, NewMatch, Recipient, Refusal, Reply,
     Step,
 };
-use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase, ProblemCode};
+use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase};
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, MatchId, SeatSet, frame};
 use ironfield_server_membership::{Stage, View};
@@ -191,10 +191,7 @@ impl Node {
 
     /// A match's status, or `otherwise` if there is no such match.
     async fn status_or(&self, id: MatchId, otherwise: Error) -> Result<MatchStatus> {
-        match self.call_cell(self.cell_to_read(id), &Inspect(id)).await {
-            Err(error) if error.code() == ProblemCode::NotFound => Err(otherwise),
-            answer => answer,
-        }
+        self.status_unless_gone(id).await?.ok_or(otherwise)
     }
 
     /// The cells that may hold a match or a key, and those that are retired.

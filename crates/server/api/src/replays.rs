@@ -1,6 +1,6 @@
 //! Finds the replay of a match that is over: in the archive, or still on the match's replicas.
 
-use crate::leader::{AtLeader, status_in, unexpected};
+use crate::leader::{AtLeader, CoreResult, status_in, unexpected};
 use crate::matches::{Inspect, gone, unless_outranked};
 use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
 use crate::transfer::Transfer;
@@ -66,14 +66,10 @@ impl Node {
 
     /// Fails if the match begins with the turns of one that is not over, which its replay would give away.
     pub(crate) async fn ensure_ancestors_over(&self, id: MatchId) -> Result<()> {
-        let inspect = async |id| self.call_cell(self.cell_to_read(id), &Inspect(id)).await;
-        let mut status = inspect(id).await?;
+        let mut status = self.call_cell(self.cell_to_read(id), &Inspect(id)).await?;
         while let Some(parent) = status.parent.filter(|it| it.turns > 0) {
-            status = match inspect(parent.id).await {
-                // A live match never gets a 404, so this one has expired.
-                Err(error) if error.code() == ProblemCode::NotFound => break,
-                status => status?,
-            };
+            let Some(ancestor) = self.status_unless_gone(parent.id).await? else { break };
+            status = ancestor;
             if !status.room.phase.is_over() {
                 return Err(Error::conflict(format_args!(
                     "the replay begins with the turns of match {}, which has not ended; until it has, \
@@ -110,9 +106,10 @@ impl Transfer for Download {
 
     async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
         let name = Name::Replay(self.0);
+        let ask_leader = || AtLeader(Call::Inspect(self.0)).handle(node);
         let from_replicas_instead = async {
             tokio::time::sleep(STORE_HEAD_START).await;
-            from_replicas(node, self.0).await
+            from_replicas(node, ask_leader().await).await
         };
         let (archive, began) = (&node.host()?.archive, Instant::now());
         let failure = tokio::select! {
@@ -127,7 +124,10 @@ impl Transfer for Download {
             failure.filter(|_| !archive.store().is_folder() && began.elapsed() > FAILOVER_TIMEOUT);
         let deadline = Instant::now() + FAILOVER_TIMEOUT;
         loop {
-            let otherwise = match from_replicas(node, self.0).await {
+            let answer = ask_leader().await;
+            // That is the leader's own word, so there is no failover to wait out.
+            let is_settled = matches!(answer, Ok(Err(Refusal::MayBeLost(_))));
+            let otherwise = match from_replicas(node, answer).await {
                 Err(error) if error.code() != ProblemCode::Conflict => error,
                 final_answer => return final_answer,
             };
@@ -135,6 +135,7 @@ impl Transfer for Download {
                 return Err(crate::archive::failed(error));
             }
             match node.find_archived(self.0, Part::Replay, otherwise).await {
+                Err(error) if is_settled => return Err(error),
                 Err(error)
                     if error.code() == ProblemCode::Unavailable && Instant::now() < deadline =>
                 {
@@ -150,8 +151,10 @@ impl Transfer for Download {
     }
 }
 
-async fn from_replicas(node: &Node, id: MatchId) -> Result<Option<Blob>> {
-    let status = status_in(AtLeader(Call::Inspect(id)).handle(node).await?.map_err(gone)?)?;
+/// Fetches the replay from the leader that gave this `answer` about the match's status.
+async fn from_replicas(node: &Node, answer: Result<CoreResult>) -> Result<Option<Blob>> {
+    let status = status_in(answer?.map_err(gone)?)?;
+    let id = status.id;
     ensure_over(&status)?;
     let leader = unless_outranked(node, status).await?.leader;
     let leader = leader.ok_or_else(|| gone(Refusal::Archived))?;

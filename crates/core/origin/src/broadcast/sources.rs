@@ -92,7 +92,9 @@ impl Broadcast {
                 self.end = Some(End { turns, stage, is_from_replay: true, good_until });
                 (self.spec, self.dial_at) = (Some(spec), cx.now);
             }
-            Err(why @ Refusal::NoSuchMatch) => self.refuse_waiters(why, cx, |_| true),
+            Err(why @ (Refusal::NoSuchMatch | Refusal::TurnsLost)) => {
+                self.refuse_waiters(why, cx, |_| true)
+            }
             Err(_) => {}
         }
     }

@@ -20,7 +20,6 @@ mod spectators;
 #[cfg(test)]
 mod tests;
 
-use crate::matches::Inspect;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use capacity::{Amount, Capacity};
@@ -200,11 +199,8 @@ impl Node {
             tokio::time::sleep(CHECK_PASSES_EVERY).await;
             let next = self.reservations.lock().unwrap().passes.next_to_check(Instant::now());
             let Some(id) = next else { continue };
-            let is_over = match self.call_cell(self.cell_to_read(id), &Inspect(id)).await {
-                Ok(status) => status.room.phase.is_over(),
-                Err(error) => matches!(error.code(), ProblemCode::NotFound | ProblemCode::Conflict),
-            };
-            if is_over {
+            let status = self.status_unless_gone(id).await;
+            if status.is_ok_and(|it| it.is_none_or(|status| status.room.phase.is_over())) {
                 self.reservations.lock().unwrap().passes.release_match(id);
             }
         }

@@ -6,9 +6,12 @@ pub mod peers;
 
 pub use acceptance::{AcceptGaps, ListGaps, Loss, ReadLoss};
 
+use crate::leader::AtLeader;
+use crate::matches::Inspect;
+use crate::search::rpcs::ArchivedStatus;
 use crate::{Error, Node, Result};
-use ironfield_core_host::{Call, Reply};
-use ironfield_protocol::api::ProblemCode;
+use ironfield_core_host::{Call, Refusal, Reply};
+use ironfield_protocol::api::{MatchStatus, ProblemCode};
 use ironfield_protocol::{MatchId, NodeId, NodeInfo};
 use ironfield_server_archive::{Blob, Lookup, Part};
 
@@ -35,6 +38,23 @@ impl Node {
                 ))
             }
             Lookup::Absent | Lookup::Unreadable => Err(otherwise),
+        }
+    }
+
+    /// A match's status, or `None` if no replica and no part of the archive has it. Not every such match gets a
+    /// 404: after a hold or a seal, its group cannot tell one that has expired from one that was lost.
+    pub(crate) async fn status_unless_gone(&self, id: MatchId) -> Result<Option<MatchStatus>> {
+        let cell = self.cell_to_read(id);
+        let mut status = self.call_cell(cell, &Inspect(id)).await;
+        if status.as_ref().is_err_and(|error| error.code() != ProblemCode::NotFound)
+            && let Ok(Err(Refusal::Sealed(_) | Refusal::MayBeLost(_))) =
+                self.call_cell(cell, &AtLeader(Call::Inspect(id))).await
+        {
+            status = self.call_cell(cell, &ArchivedStatus(id)).await;
+        }
+        match status {
+            Err(error) if error.code() == ProblemCode::NotFound => Ok(None),
+            status => status.map(Some),
         }
     }
 

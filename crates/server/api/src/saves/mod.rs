@@ -10,7 +10,7 @@ use crate::leader::{AtLeader, status_in};
 use crate::matches::{Inspect, unless_cut_off};
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, OrderError, Refusal, Reply, SaveCall};
-use ironfield_protocol::api::{Forks, MatchStatus, Phase, ProblemCode};
+use ironfield_protocol::api::{Forks, MatchStatus, Phase};
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::{MatchId, TurnNumber};
 use rpcs::{EnsureUpgraded, ListForks};
@@ -62,10 +62,8 @@ impl Node {
         for notes in self.call_cell(cell, &ListForks(id)).await?.chunk_by(|a, b| a.id == b.id) {
             let mut fork = notes[0];
             if notes.len() > 1 {
-                fork.turns = match self.inspect(fork.id).await {
-                    Err(error) if error.code() == ProblemCode::NotFound => fork.turns,
-                    status => status?.parent.map_or(fork.turns, |it| it.turns),
-                };
+                let parent = self.status_unless_gone(fork.id).await?.and_then(|it| it.parent);
+                fork.turns = parent.map_or(fork.turns, |it| it.turns);
             }
             forks.push(fork);
         }

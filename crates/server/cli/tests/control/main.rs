@@ -21,6 +21,7 @@ mod fixture;
 mod floods;
 mod forged_records;
 mod forgeries;
+mod gone_matches;
 mod health;
 mod hung_watches;
 mod identity;
