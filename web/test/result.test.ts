@@ -253,6 +253,7 @@ test("a substitute answers neither for its forerunner's drop nor for its no-show
   assert.deepEqual(ruleOn(backfill, { occupants }).both, [[true, false], []]);
   const noShow = { occupants: [occupant(null, "substituted", true), occupant(1, null)] };
   assert.deepEqual(ruleOn([startedWith(0)], noShow).both, [[true], []]);
+  assert.deepEqual(ruleOn([startedWith(0, 1), startedWith(0)], noShow).both, [[true], []]);
   assert.deepEqual(ruleOn([startedWith(0), second("joined")], noShow).both, [[], []]);
 });
 

@@ -67,6 +67,7 @@ export function findAbsences(
           if (left.has(seat) && gone <= forgedAt) leftBeforeStart.add(seat);
         }
         [playing, goneAt] = [new Set(item.present), new Map()];
+        for (const seat of played) if (!left.has(seat)) played.delete(seat);
         for (const seat of playing) played.add(seat);
         replaced.clear();
       } else if (item.kind === "ending") ending = number;

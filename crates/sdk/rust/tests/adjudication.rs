@@ -393,6 +393,15 @@ fn a_substitute_does_not_answer_for_its_forerunners_drop() {
     assert_eq!(rule(8, &backfill, &three), (vec![true, false], false));
 }
 
+#[test]
+fn a_forks_no_show_forfeits_if_its_substitute_never_comes_though_it_played_in_the_parent() {
+    let starts = [2, 1].map(|count| Event::Started { present: SeatSet::all(count) });
+    let all = [(None, Some(Exit::Substituted)), (Some(2), None)];
+    let replay = replay(played(8, &starts, &[]), [None; 2]);
+    let replay = occupied(replay, &all, |seat| seat.occupants[0].no_show = true);
+    assert_eq!(forfeits(adjudicate(&replay, |_: &Idle| None).unwrap()), (vec![true], false));
+}
+
 /// A game in which nothing happens, for however many turns.
 struct Idle;
 

@@ -46,7 +46,7 @@ impl Absences {
                         gone_at.retain(|_, &mut (gone, _)| !may_be_misled(gone));
                         let gone: SeatSet = std::mem::take(&mut gone_at).into_keys().collect();
                         (playing, left_before_start) = (present, left_before_start | (gone & left));
-                        played = played | present;
+                        played = (played & left) | present;
                         replaced.clear();
                     }
                     Event::Joined { seat } => {
