@@ -3,6 +3,7 @@
 use crate::players::Players;
 use crate::state::MatchState;
 use ironfield_protocol::api::Phase;
+use ironfield_protocol::format::Since;
 use ironfield_protocol::limits::REPORT_DELAY_TURNS_MAX;
 use ironfield_protocol::turn::EndReason;
 use ironfield_protocol::{
@@ -23,6 +24,9 @@ pub(crate) struct Results {
     pub reissued_at: BTreeMap<Seat, TurnNumber>,
     /// The seats that had finished when the match came to `Ending`.
     pub finished_in_play: SeatSet,
+    /// Whether the match ended in format 3. Otherwise not every node can be told the digests in its remarks.
+    #[serde(default, with = "Since::<3>")]
+    pub shows_digests: bool,
 }
 
 /// What a seat said that the outcome was, and when it said so.
@@ -87,7 +91,8 @@ impl MatchState {
         let mut reissued_at = self.seating.former_reissues.clone();
         reissued_at.extend(self.results.reissued_at.clone());
         let may_mislead = |won: &WonSnapshot| !self.possible_loaders(won, seats).is_empty();
-        let wins = (self.phase == Phase::Ended).then(|| self.snapshot_votes.wins());
+        let wins = (self.phase == Phase::Ended)
+            .then(|| self.snapshot_votes.wins(self.results.shows_digests));
         Remarks { reissued_at, snapshots: wins.into_iter().flatten().filter(may_mislead).collect() }
     }
 

@@ -129,7 +129,8 @@ impl Room {
     pub fn archived_snapshots(&self) -> Vec<ArchivedSnapshot> {
         let restarted: SeatSet = self.state.new_games().into_keys().collect();
         let with_second_hand = |it: ArchivedSnapshot| {
-            let earlier = self.state.snapshot_votes.wins().filter(|won| won.turn < it.claim.turn);
+            let earlier =
+                self.state.snapshot_votes.wins(true).filter(|won| won.turn < it.claim.turn);
             let first_hand = earlier.fold(it.backers, |seats, won| seats & (won.seats - restarted));
             ArchivedSnapshot { second_hand: it.backers - first_hand, ..it }
         };

@@ -214,11 +214,14 @@ impl SnapshotVotes {
     }
 
     /// The snapshots that have won, as far as they are remembered, even if they were withdrawn since.
-    pub fn wins(&self) -> impl Iterator<Item = WonSnapshot> {
+    pub fn wins(&self, with_digests: bool) -> impl Iterator<Item = WonSnapshot> {
         let old = self.withdrawals.old_wins().map(Win::for_a_referee);
-        let recent = self.iter().filter_map(|vote| {
+        let recent = self.iter().filter_map(move |vote| {
             let (claim, _) = vote.winner()?;
-            let (seats, digest) = (holders(&vote.claims, claim), Some(claim.digest));
+            let (seats, digest) = match with_digests {
+                true => (holders(&vote.claims, claim), Some(claim.digest)),
+                false => (vote.hashes.holders(claim.hash), None),
+            };
             Some(WonSnapshot { turn: vote.turn, hash: claim.hash, seats, digest })
         });
         self.withdrawals.retired.iter().copied().chain(old).chain(recent)

@@ -320,7 +320,10 @@ impl MatchState {
                 (self.phase, self.ending) = (Phase::Ending, Some((self.turns, reason)));
                 self.results.finished_in_play = self.attendance.finished;
             }
-            Event::Ended { .. } => self.phase = Phase::Ended,
+            Event::Ended { .. } => {
+                self.phase = Phase::Ended;
+                self.results.shows_digests = Needs::<3>::met_by_scope().is_some();
+            }
             Event::Assigned { seat, .. } => {
                 self.clear_seat(seat);
                 self.seating.note_assigned(seat, self.turns);

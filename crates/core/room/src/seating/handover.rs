@@ -70,6 +70,7 @@ impl MatchState {
             started_unix_s: _,
             ended_unix_s: _,
             finished_in_play: _,
+            shows_digests: _,
             outcomes,
             players,
             reissued_at,

@@ -30,6 +30,8 @@ pub(super) struct ArchiveWrites {
     all: Vec<Write>,
     /// The seats that were attached at the last tick of a pause.
     attached_in_pause: SeatSet,
+    /// The last snapshot that the archive was asked to take.
+    last_sent: Option<SnapshotClaim>,
 }
 
 /// The archiving of the newest snapshot of a turn below `before` that can be had.
@@ -77,6 +79,7 @@ impl ArchiveWrites {
     ) -> Option<RoomEffect> {
         let write = self.all.iter_mut().find(|it| it.before == before)?;
         let unarchived = snapshot.filter(|it| !room.state.saves.is_archived(it.header.claim));
+        self.last_sent = unarchived.as_ref().map(|it| it.header.claim).or(self.last_sent);
         write.stage = match unarchived {
             Some(stored) => Stage::Writing(stored.header.claim),
             None => Stage::Settled(snapshot.map(|it| it.header.claim), now),
@@ -109,6 +112,7 @@ impl Sequencer {
         let is_near =
             |it: &ArchivedSnapshot| before.saturating_sub(it.claim.turn) <= interval(&self.spec);
         let is_overtaken = votes.iter().next().is_some_and(|oldest| oldest.turn >= before)
+            && self.uploads.archive_writes.last_sent.is_some_and(|it| !saves.is_archived(it))
             && !room.archived_snapshots().iter().any(is_near);
         let newest = room
             .winners(if is_overtaken { room.turns() } else { before })

@@ -4,7 +4,7 @@ use crate::table::{TRUE, Table, claim, seats, spec};
 use ironfield_core_room::{Announcement, Order, OrderError, Room, UploadPolicy, heritable};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::Action;
-use ironfield_protocol::format::Needs;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::turn::{EndReason, Event, Turn};
 use ironfield_protocol::{Agreement, Digest, MatchSpec, PassGeneration, Seat, SeatSet, TurnNumber};
 use std::sync::LazyLock;
@@ -353,6 +353,30 @@ fn seats_that_go_in_the_pause_before_a_suspension_leave_in_its_last_turn_and_hav
     conclude(&mut table);
     assert_eq!(last_of_play(&table)[1..3], [2, 3].map(|it| Event::Left { seat: Seat(it) }));
     assert_eq!(archived(&table.room), [2]);
+}
+
+#[test]
+fn a_fork_of_an_early_turn_waits_for_no_later_snapshot() {
+    let mut table = Table::playing(MatchSpec { snapshot_every_turns: 15, ..spec(2) });
+    table.run_through(15);
+    vouch(&mut table, 0..2, &SMALL[0]);
+    table.run(2);
+    assert!(table.sequencer.archive_snapshot(table.now, &table.room, 10).is_ready());
+}
+
+#[test]
+fn the_remarks_have_digests_only_if_the_match_ended_in_a_format_that_carries_them() {
+    for (format, has_digest) in [(Format(2), false), (Format(3), true)] {
+        let mut table = Table::waiting(spec(3));
+        table.format = format;
+        table.seat_everyone();
+        table.run_through(600);
+        vouch(&mut table, 0..2, &SMALL[0]);
+        table.run(40);
+        table.sequencer.request_end();
+        table.run(100);
+        assert_eq!(table.room.status().remarks.snapshots[0].digest.is_some(), has_digest);
+    }
 }
 
 #[test]
