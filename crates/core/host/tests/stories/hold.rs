@@ -1,7 +1,7 @@
 //! What becomes of a match once its group must hold.
 
 use crate::cell::{Cell, Disk, create_call};
-use ironfield_core_host::{Call, Order, Refusal, Reply};
+use ironfield_core_host::{Announcement, Call, Order, Refusal, Reply, Vacancy};
 use ironfield_protocol::api::{MatchStatus, Phase};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::format::{Format, Needs};
@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 
 const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
-/// A cell with one match of three seats, whose players do only what the story says.
+/// A cell with one match, by default of three seats, whose players do only what the story says.
 struct Story {
     cell: Cell,
     id: MatchId,
@@ -30,10 +30,25 @@ impl Story {
         Story::registered(cell, Registration::default())
     }
 
-    fn registered(mut cell: Cell, registration: Registration) -> Story {
+    fn registered(cell: Cell, registration: Registration) -> Story {
+        Story::with_seats(3, cell, registration)
+    }
+
+    fn with_every_seat_open() -> Story {
+        let players = vec![String::new(); 3];
+        Story::registered(Cell::new(3), Registration { players, ..Registration::default() })
+    }
+
+    fn with_one_of_four_seats_out() -> Story {
+        let mut story = Story::with_seats(4, Cell::new(3), Registration::default()).started();
+        story.give_outcome(3);
+        story
+    }
+
+    fn with_seats(seats: u8, mut cell: Cell, registration: Registration) -> Story {
         cell.players_stay_away = true;
         let Ok(Reply::Id(id)) = cell.call(HOSTS[0], Call::Allocate) else { panic!("no id") };
-        let spec = MatchSpec { seats: 3, start_timeout_s: 20, ..MatchSpec::default() };
+        let spec = MatchSpec { seats, start_timeout_s: 20, ..MatchSpec::default() };
         let create = Call::Create { id, spec, label: String::new(), recorded: false, registration };
         cell.call(HOSTS[0], create).unwrap();
         cell.watch(id, HOSTS[0]);
@@ -46,7 +61,7 @@ impl Story {
 
     fn started(mut self) -> Story {
         let (feed, leader, generation) = (self.cell.feed(), self.leader(), Default::default());
-        for seat in (0..3).map(Seat) {
+        for seat in (0..self.status().room.seats.len() as u8).map(Seat) {
             let (conn, epoch, next_turn) = (seat.0.into(), None, Some(0));
             self.cell.tell(
                 leader,
@@ -144,6 +159,14 @@ impl Story {
         let outcome = ToHost::Outcome { feed, seat, outcome, is_early: false, played: None };
         self.cell.tell(self.leader(), &outcome);
         self.cell.run_ms(300);
+    }
+
+    fn assign(&mut self, seat: Seat) -> Result<Reply, Refusal> {
+        let (needs, player) = (Needs::met_by(Format::NEWEST).unwrap(), Some("ann".into()));
+        let announcement = Announcement::Assignment { seat, player, data: vec![] };
+        let vacancy = Some(Vacancy { generation: PassGeneration(0), turns: 0 });
+        let order = Order::Announce { needs, key: 1, announcement, vacancy };
+        self.call(Call::Officiate(self.id, order))
     }
 
     fn paused() -> Story {
@@ -437,6 +460,95 @@ fn backups_from_after_one_outcome_change_no_turn_of_players_who_return_late() {
     story.assert_held_for(100);
     story.claim(0, Some(story.seen()));
     assert_eq!(story.cut_off_within(3).ahead, [Seat(0)]);
+}
+
+#[test]
+fn a_match_with_one_outcome_to_which_nobody_returns_is_cut_off_after_ten_minutes() {
+    let mut story = Story::playing();
+    story.give_outcome(0);
+    let end = story.cut_power();
+    story.assert_held_for(598);
+    let CutOff { turns, reason, ahead, confirming } = story.cut_off_within(4);
+    assert_eq!((reason, ahead, confirming), (CutOffReason::Unconfirmed, vec![], vec![]));
+    assert!((end - 3..=end).contains(&turns));
+    assert_eq!(story.cell.archived, [story.id].into());
+}
+
+#[test]
+fn a_duel_with_one_outcome_to_which_nobody_returns_goes_on_after_ten_minutes_and_ends() {
+    let mut story = Story::with_seats(2, Cell::new(3), Registration::default()).started();
+    story.give_outcome(0);
+    story.cut_power();
+    story.assert_held_for(598);
+    story.assert_plays_within(3);
+    story.assert_goes_on_within(16);
+    assert_eq!(story.status().room.phase, Phase::Ended);
+    assert_eq!(story.cell.archived, [story.id].into());
+}
+
+/// A known issue. The hosts see the same as in the next story.
+#[test]
+#[should_panic(expected = "a power cut has cost the match")]
+fn seats_that_restart_from_snapshots_play_on_though_one_is_out_and_one_is_gone() {
+    let mut story = Story::with_one_of_four_seats_out();
+    story.cut_power();
+    (0..2).for_each(|seat| story.attach(seat, None, None));
+    story.cell.idle_s(602);
+    assert_eq!(story.status().cut_off, None, "a power cut has cost the match");
+    story.assert_plays_within(1);
+}
+
+#[test]
+fn seats_that_restart_from_snapshots_do_not_confirm_backups_from_after_one_outcome() {
+    let mut story = Story::with_one_of_four_seats_out();
+    let backups = story.cell.disks.clone();
+    story.act(2, Action::Leave);
+    story.cell.run_ms(3000);
+    story.restore(backups);
+    (0..2).for_each(|seat| story.attach(seat, None, None));
+    story.assert_held_for(598);
+    assert_eq!(story.cut_off_within(4).reason, CutOffReason::Unconfirmed);
+}
+
+/// A known issue. The hosts see the same as in the next story, until its player returns.
+#[test]
+#[should_panic(expected = "an empty lobby is still held")]
+fn a_lobby_whose_seats_are_all_open_takes_a_player_half_a_minute_after_a_power_cut() {
+    let mut story = Story::with_every_seat_open();
+    story.cut_power();
+    story.cell.idle_s(31);
+    let answer = story.assign(Seat(0));
+    assert!(!matches!(answer, Err(Refusal::Held(_))), "an empty lobby is still held");
+    answer.unwrap();
+}
+
+#[test]
+fn backups_of_a_lobby_whose_seats_were_all_open_change_no_turn_of_a_player_who_returns_late() {
+    let mut story = Story::with_every_seat_open();
+    let (backups, seat, generation) = (story.cell.disks.clone(), Seat(0), PassGeneration(1));
+    let come = |story: &mut Story| {
+        let (feed, next_turn) = (story.cell.feed(), Some(story.seen()));
+        let (epoch, link, login) = (None, None, None);
+        let attach =
+            ToHost::Attach { feed, seat, conn: 7, epoch, generation, next_turn, link, login };
+        story.cell.tell(story.leader(), &attach);
+    };
+    story.assign(seat).unwrap();
+    come(&mut story);
+    story.act(0, Action::Ready);
+    story.assert_plays_within(5);
+    story.restore(backups);
+    story.assert_held_for(590);
+    come(&mut story);
+    assert_eq!(story.cut_off_within(3).ahead, [seat]);
+}
+
+#[test]
+fn a_lobby_whose_seats_are_all_open_is_held_for_no_more_than_ten_minutes() {
+    let mut story = Story::with_every_seat_open();
+    story.cut_power();
+    story.assert_goes_on_within(601);
+    story.assign(Seat(0)).unwrap();
 }
 
 #[test]

@@ -42,7 +42,7 @@ fn assert_turns_flow(cell: &mut Cell) {
 #[track_caller]
 fn assert_is_not_denied(cell: &mut Cell, host: NodeId, id: MatchId) {
     let refusal = cell.call(host, Call::Inspect(id)).unwrap_err();
-    assert!(refusal.to_string().contains("cut off"), "{refusal}");
+    assert!(matches!(refusal, Refusal::Sealed(_)), "{refusal:?}");
 }
 
 fn is_stopped(cell: &mut Cell, host: NodeId, id: MatchId) -> bool {
