@@ -203,6 +203,7 @@ fn a_node_that_is_kept_to_format_1_shows_all_of_another_cells_status() {
         until(verb, || (own.post(&path, json!({})).status == 200).then_some(()));
     }
     assert!(kept.status_once(id, |_| true).suspended, "the suspension is denied");
+    assert!(kept.create("suspended", json!({ "cell": 2 })).status.suspended, "a retry denies it");
 }
 
 #[test]

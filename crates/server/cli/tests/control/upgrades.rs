@@ -148,6 +148,22 @@ fn no_acceptance_of_a_loss_is_forwarded_to_a_host_of_format_1() {
     }
 }
 
+/// A real leader of format 1 would call these requests bad, so they must be refused before one is asked.
+#[test]
+fn a_match_of_format_2_is_refused_before_it_is_placed_in_an_older_cell() {
+    let lab = old_hosts_and_a_new_gateway();
+    for body in [
+        serde_json::json!({ "spec": { "seats": 1 } }),
+        serde_json::json!({ "spec": { "seats": 12 } }),
+        serde_json::json!({ "spec": { "seats": 2 }, "players": ["ann", null] }),
+    ] {
+        for node in [1, GATEWAY] {
+            let answer = lab.api(node).post("/v1/matches", body.clone());
+            answer.assert_refused(409, ProblemCode::Conflict, "cannot take such a match");
+        }
+    }
+}
+
 #[test]
 fn hosts_that_are_kept_to_format_1_give_the_same_replay() {
     let lab = Lab::new(false).with_cell("--format-max=1");
