@@ -40,15 +40,21 @@ fn a_key_that_holds_every_request_slot_it_can_keeps_no_other_key_out() {
     let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build().unwrap();
     let _in_runtime = runtime.enter();
     // Each of these waits for the rest of a body that never comes.
+    let mut crowd = tokio::task::JoinSet::new();
     for _connection in 0..2 {
         let http = ironfield_server_api::Client::builder(Some(&lab.keys.trust()));
         let http = http.http2_prior_knowledge().build().unwrap();
         for _ in 0..600 {
             let never = futures_util::stream::pending::<std::io::Result<Vec<u8>>>();
             let request = http.post(lab.url(1) + "/v1/matches").bearer_auth(&greedy.key);
-            runtime.spawn(request.body(reqwest::Body::wrap_stream(never)).send());
+            crowd.spawn(request.body(reqwest::Body::wrap_stream(never)).send());
         }
     }
+    // A request that came any sooner could hold a slot while the last of these were refused, and leave it free.
+    until("they hold every slot", || {
+        let mut answers = std::iter::from_fn(|| crowd.try_join_next()).flatten().flatten();
+        answers.any(|answer| answer.status() == 503).then_some(())
+    });
     until("it is refused", || (greedy.call("GET /v1/key").status == 503).then_some(()));
     operator.post("/v1/matches", json!({})).bytes();
 }
