@@ -25,9 +25,13 @@ pub fn give_up(lab: &Lab, hosts: &[u32]) {
 
 #[track_caller]
 pub fn await_refusal(lab: &Lab, host: u32, words: &str) {
+    let mut seen = std::collections::BTreeSet::new();
     until(&format!("the refusal says {words:?}"), || {
         let output = lab.run(4, &format!("admin remove {host}"));
         assert!(!output.status.success(), "host {host} was removed");
+        if seen.insert(text(&output)) {
+            eprintln!("{}", text(&output));
+        }
         text(&output).contains(words).then_some(())
     });
 }
@@ -125,6 +129,11 @@ fn a_host_is_not_removed_while_the_other_hosts_of_its_groups_are_blank() {
     for host in [1, 2] {
         lab.kill(host);
     }
+    // A leader would send its log to a blank host, which would then know that host 3 is in the group.
+    until("host 3 leads no group", || {
+        let groups = lab.api(3).try_get::<Cluster>("/v1/cluster")?.groups;
+        (!groups.is_empty() && groups.iter().all(|group| group.leader.is_none())).then_some(())
+    });
     for host in [1, 2] {
         std::fs::remove_dir_all(lab.path(&format!("data-{host}"))).unwrap();
         lab.start(host);
