@@ -28,6 +28,21 @@ fn two_cells(flags: &str) -> (Lab, ChildGuard) {
     (lab, etcd)
 }
 
+/// Cell 1 is kept to format 1. It joins second, since that format cannot say that a cell awaits `admin init`.
+fn a_kept_cell_and_an_upgraded_one() -> (Lab, ChildGuard) {
+    let mut lab = Lab::new(false);
+    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
+    let etcd = start_etcd(&lab, "etcd", ports);
+    LEAVING.into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    init(&lab, 21);
+    for id in [11, 12, 13] {
+        lab.plan(id, "host", &format!("--etcd http://{} --cell 1 --format-max=1", ports[0]));
+        lab.start(id);
+    }
+    [11, 12, 21, 22, 23].into_iter().for_each(|id| await_cells(&lab, id, 2));
+    (lab, etcd)
+}
+
 #[track_caller]
 fn assert_refused(lab: &Lab, command: &str, words: &str) {
     let output = lab.run(11, command);
@@ -195,7 +210,7 @@ fn a_cell_is_not_closed_while_a_group_may_be_gone_without_a_trace() {
 
 #[test]
 fn a_node_that_is_kept_to_format_1_shows_all_of_another_cells_status() {
-    let (lab, _etcd) = two_cells("--format-max=1");
+    let (lab, _etcd) = a_kept_cell_and_an_upgraded_one();
     let (kept, own) = (lab.api(11), lab.api(21));
     let id = own.create("suspended", json!({ "cell": 2 })).status.id;
     for verb in ["start", "suspend"] {
@@ -227,7 +242,7 @@ fn two_cells_that_are_closed_at_once_leave_one_open() {
 
 #[test]
 fn a_node_that_is_kept_to_format_1_shows_the_cut_offs_in_another_cells_feed() {
-    let (mut lab, _etcd) = two_cells("--format-max=1");
+    let (mut lab, _etcd) = a_kept_cell_and_an_upgraded_one();
     await_format(&lab, LEAVING.into_iter(), Format::NEWEST);
     let body = json!({ "cell": 2, "spec": { "start_timeout_s": 0 } });
     let id = lab.api(21).create("cut off", body).status.id;
