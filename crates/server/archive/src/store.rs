@@ -74,6 +74,8 @@ pub struct Store {
     /// [`FOLDERS`], or the bucket with its prefix.
     pub(crate) place_name: String,
     standing: Mutex<Standing>,
+    /// A watched batch that has expired. A bucket that refuses to replace its mark goes on naming it.
+    expired_watch: Mutex<Option<Name>>,
     pub(crate) cell: CellId,
     pub(crate) host: NodeId,
     scratch: PathBuf,
@@ -113,6 +115,7 @@ impl Store {
             place,
             place_name,
             standing,
+            expired_watch: Mutex::default(),
             cell,
             host,
             scratch,

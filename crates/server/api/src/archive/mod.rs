@@ -8,12 +8,14 @@ pub use acceptance::{AcceptGaps, ListGaps, Loss, ReadLoss};
 
 use crate::leader::AtLeader;
 use crate::matches::Inspect;
+use crate::rpc::FAILOVER_TIMEOUT;
 use crate::search::rpcs::ArchivedStatus;
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::api::{MatchStatus, ProblemCode};
 use ironfield_protocol::{MatchId, NodeId, NodeInfo};
 use ironfield_server_archive::{Blob, Lookup, Part};
+use std::time::Instant;
 
 /// Turns a failure of the archive into an error that is worth another try.
 pub fn failed(error: impl Into<anyhow::Error>) -> Error {
@@ -42,12 +44,16 @@ impl Node {
     }
 
     /// A match's status, or `None` if no replica and no part of the archive has it. Not every such match gets a
-    /// 404: after a hold or a seal, its group cannot tell one that has expired from one that was lost.
+    /// 404: after a hold or a seal, its group cannot tell one that has expired from one that was lost, and
+    /// a dead host's folder cannot be read.
     pub(crate) async fn status_unless_gone(&self, id: MatchId) -> Result<Option<MatchStatus>> {
-        let cell = self.cell_to_read(id);
+        use Refusal::{Archived, MayBeLost, NoSuchMatch, Sealed};
+        let (cell, began) = (self.cell_to_read(id), Instant::now());
         let mut status = self.call_cell(cell, &Inspect(id)).await;
+        // There is no time to wait twice for a silent bucket or cell.
         if status.as_ref().is_err_and(|error| error.code() != ProblemCode::NotFound)
-            && let Ok(Err(Refusal::Sealed(_) | Refusal::MayBeLost(_))) =
+            && began.elapsed() < FAILOVER_TIMEOUT
+            && let Ok(Err(NoSuchMatch | Archived | Sealed(_) | MayBeLost(_))) =
                 self.call_cell(cell, &AtLeader(Call::Inspect(id))).await
         {
             status = self.call_cell(cell, &ArchivedStatus(id)).await;

@@ -45,6 +45,9 @@ impl Archive {
             return Ok(Some(text));
         }
         let unexpired = watch.filter(|it| !self.has_batch_expired(it.stored_unix_s));
+        if let (Some(expired), None) = (watch, unexpired) {
+            self.store.note_expiry(expired);
+        }
         if let Some(watch) = unexpired
             && self.store.has_lost(watch).await?
         {

@@ -77,8 +77,14 @@ impl Store {
         }
     }
 
+    pub(crate) fn note_expiry(&self, watch: Watch) {
+        *self.expired_watch.lock().unwrap() = Some(watch.batch);
+    }
+
+    /// Whether the watched batch has gone before its time.
     pub(crate) async fn has_lost(&self, watch: Watch) -> Result<bool> {
-        Ok(matches!(self.read(watch.batch, 0).await?, Lookup::Absent))
+        let has_expired = *self.expired_watch.lock().unwrap() == Some(watch.batch);
+        Ok(!has_expired && matches!(self.read(watch.batch, 0).await?, Lookup::Absent))
     }
 
     /// Whether this is the cell's archive at this moment. A volume that has been unmounted, or a proxy

@@ -11,6 +11,7 @@ use crate::search::labels;
 use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::{Created, DivergenceReport, Forks, MatchStatus};
+use ironfield_server_net::keys::Scope;
 use serde_json::{Value, json};
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -212,4 +213,31 @@ fn an_old_file_of_a_buckets_index_hides_no_match_and_keeps_no_player_of_one_that
         assert_eq!(labels(&api, "").len(), 1);
         (1..36).all(|number| !mentions(&index, &format!("of-{number}-"))).then_some(())
     });
+}
+
+#[test]
+fn a_read_only_key_gets_the_replay_of_an_expired_matchs_fork_beside_a_dead_host() {
+    let mut lab = Lab::new(false);
+    fast_forward(&mut lab);
+    let mut lab = lab.with_cell(&format!("{HASTY} --retention-days=30"));
+    let (api, reader) = (lab.api(1), crate::scopes::client(&lab, Scope::ReadOnly));
+    let archive = |id| {
+        post(&api, id, "end", None, json!({})).bytes();
+        api.status_once(id, |status| status.replicas.is_empty());
+    };
+    let parent = api.create_running("parent");
+    api.status_once(parent, |status| status.room.turns > 0);
+    archive(parent);
+    begin_day(&lab, 20);
+    let fork = post(&api, parent, "fork", Some("fork"), json!({})).json::<Created>().status.id;
+    archive(fork);
+    let mut days = 32..39;
+    while answer(&api, &format!("GET /v1/matches/{parent}")).status != 404 {
+        let day = days.next().expect("the parent outlasts its retention");
+        begin_day(&lab, day);
+        archive_a_match(&lab, &format!("day-{day}"));
+    }
+    lab.kill(3);
+    let line = format!("GET /v1/matches/{fork}/replay");
+    assert_eq!(answer(&api, &line).bytes(), answer(&reader, &line).bytes());
 }
