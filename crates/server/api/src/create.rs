@@ -336,7 +336,10 @@ fn fingerprint(
     let mut bytes = Vec::new();
     let last_piece = log.map(|log| &log.last_piece).filter(|piece| !piece.is_empty());
     frame::put_value(&mut bytes, &(&request.spec, seed, &request.label, request.cell, last_piece));
-    request.spec.oldest_format().scope(|| frame::put_value(&mut bytes, registration));
+    // An older node, which may get the retry, finds no removed seat in a replay that has no turn.
+    let removed = last_piece.map(|_| registration.removed).unwrap_or_default();
+    let registration = Registration { removed, ..registration.clone() };
+    request.spec.oldest_format().scope(|| frame::put_value(&mut bytes, &registration));
     request.region.iter().for_each(|region| frame::put_value(&mut bytes, region));
     Digest::of(&bytes)
 }
@@ -382,5 +385,19 @@ impl Rpc for Deliver {
             node.leaders.remember(id.group(), host.id);
         }
         Ok(result)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_removal_in_a_lobby_leaves_the_fingerprint_that_an_older_node_computes() {
+        let of = |removed| {
+            let registration = Registration { removed, ..Registration::default() };
+            fingerprint(&CreateMatch::default(), &registration, Seed::Given, None)
+        };
+        assert_eq!(of(SeatSet::all(1)), of(SeatSet::default()));
     }
 }
