@@ -168,6 +168,24 @@ test("a fork is made once though its answer is lost, and has passes and no lag",
   }
 });
 
+test("a fork whose answer was lost does not stand in for that of the suspended match", async (t) => {
+  const { api, id, page, open, play } = await start(t, {
+    spec: { seats: 3, turn_hz: 30 },
+    players: ["ann", "bob", null],
+  });
+  await play(60);
+  await open();
+  await page.evaluate("window.alert = (words) => (document.title = words); 0");
+  await page.route("**/fork", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await press(page, "Fork");
+  await until("it has failed", async () => /does not answer/.test(await page.title()));
+  await api.json(`/v1/matches/${id}/suspend`, {});
+  await page.reload();
+  await press(page, "Fork");
+  await page.getByRole("link", { name: "Parent" }).waitFor();
+  assert.equal((await api.json<{ forks: Relative[] }>(`/v1/matches/${id}/forks`)).forks.length, 2);
+});
+
 test("a timeline names hosts that were down, and a connection that broke on a bad line", async (t) => {
   const { page, open } = await start(t);
   const during = (from: number, until: number) => ({

@@ -36,3 +36,20 @@ test("a majority of those who have reported so far puts no game out of sync", ()
   };
   assert.deepEqual([desync([]), desync([1])?.isOutvoted], [null, true]);
 });
+
+test("an outnumbered game is told, unless later reports uphold it in time", () => {
+  const desync = (later: bigint[]) => {
+    const [playback, spec] = [new Playback(), { hashEveryTurns: 10 } as MatchSpec];
+    const flag = (all: bigint[], minority: number[]) => [
+      { kind: "diverged", turn: 0, minority, hashes: all.map((hash, seat) => ({ seat, hash })) },
+    ];
+    const events = [flag([7n, 1n, 7n], []), later.length > 0 ? flag(later, [0, 2]) : []];
+    playback.begin(spec);
+    for (let number = 0; number <= 30; number++) {
+      playback.push({ number, bytes: [], items: events[number] ?? [] } as unknown as Turn, 0);
+    }
+    while (playback.next(Infinity, spec, 1));
+    return playback.desync;
+  };
+  assert.deepEqual([desync([])?.isOutvoted, desync([7n, 1n, 7n, 1n, 1n])], [false, null]);
+});

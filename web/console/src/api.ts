@@ -27,8 +27,8 @@ export async function post<T>(path: string, body: object = {}, headers: Headers 
 }
 
 /** Creates something once: until this succeeds, the same request has the same idempotency key. */
-export async function create<T>(path: string, body: object): Promise<T> {
-  const item = `ironfield-create-${path}-${JSON.stringify(body)}`;
+export async function create<T>(path: string, body: object, occasion = ""): Promise<T> {
+  const item = `ironfield-create-${path}-${occasion}-${JSON.stringify(body)}`;
   const key = sessionStorage.getItem(item) ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
   sessionStorage.setItem(item, key);
   const created = await post<T>(path, body, { "idempotency-key": key });

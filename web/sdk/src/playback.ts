@@ -40,6 +40,8 @@ const BEHIND_TURNS = 10;
  * reports, which may themselves be late.
  */
 const REMEMBERED_TURNS = 128;
+/** How long an outnumbered game waits for the seats that have yet to report. One that hangs never does. */
+const UNDECIDED_TURNS_MAX = 25;
 
 /** A turn for which the players' hashes differ, and this game's hash has no majority. */
 export interface Desync {
@@ -77,6 +79,8 @@ export class Playback {
   private oldDesyncs: Desync[] = [];
   /** The turn of the last flag, if that did not outvote this game. */
   upheld: number | null = null;
+  /** A turn for which most reports so far are against this game, and the last turn for which it awaits the others. */
+  private undecided: { turn: number; until: number } | null = null;
   /** The last turn that held `snapshot_due`. */
   snapshotDue = -1;
   lagging: number[] = [];
@@ -155,6 +159,10 @@ export class Playback {
     }
     this.isSuspended ||= suspends(turn);
     if (turn.number >= this.goal) this.releaseOldDesync();
+    if (this.undecided && turn.number >= Math.max(this.goal, this.undecided.until)) {
+      this.desync ??= { turn: this.undecided.turn, discreditsSnapshot: false, isOutvoted: false };
+      this.undecided = null;
+    }
     return { kind: "play", turn };
   }
 
@@ -183,7 +191,7 @@ export class Playback {
     } else if (event.kind === "lagging") {
       this.lagging = [...event.seats];
     } else if (event.kind === "started") {
-      this.oldDesyncs = [];
+      [this.oldDesyncs, this.undecided] = [[], null];
     } else if (event.kind === "diverged") {
       this.compare(event.turn, event.hashes, event.minority, seat);
       const canWait = !(this.desync?.discreditsSnapshot && this.snapshotTurn !== null);
@@ -227,7 +235,11 @@ export class Playback {
     const isUndecided = minority?.length === 0 && votes.some(({ hash }) => hash !== votes[0]!.hash);
     const isOutvoted = isOutnumbered && !isUndecided;
     // Unless second hashes are why the room sees no majority, it awaits more reports, and will flag the turn again.
-    if (isOutnumbered && !isOutvoted && !restored && votes.length === seats.length) return;
+    if (isOutnumbered && !isOutvoted && !restored && votes.length === seats.length) {
+      this.undecided ??= { turn, until: this.played + UNDECIDED_TURNS_MAX };
+      return;
+    }
+    if (this.undecided?.turn === turn) this.undecided = null;
     if (!isOutvoted) this.upheld = turn;
     if (hasMajority(own)) this.oldDesyncs = this.oldDesyncs.filter((it) => it.turn !== turn);
     if (hasMajority(own) || votes.every(({ hash }) => hash === own)) return;

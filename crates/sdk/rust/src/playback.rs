@@ -24,6 +24,9 @@ const BEHIND_TURNS: usize = 10;
 /// reports, which may themselves be late.
 const REMEMBERED_TURNS: TurnNumber = 128;
 
+/// How long an outnumbered game waits for the seats that have yet to report. One that hangs never does.
+const UNDECIDED_TURNS_MAX: TurnNumber = 25;
+
 struct Waiting {
     turn: SavedTurn,
     number: TurnNumber,
@@ -85,6 +88,8 @@ pub(crate) struct Playback {
     old_desyncs: Vec<Desync>,
     /// The turn of the last flag, if that did not outvote this game.
     pub upheld: Option<TurnNumber>,
+    /// A turn for which most reports so far are against this game, and the last turn for which it awaits the others.
+    undecided: Option<(TurnNumber, TurnNumber)>,
     /// The last turn that held `SnapshotDue`.
     pub snapshot_due: Option<TurnNumber>,
     pub lagging: SeatSet,
@@ -187,6 +192,13 @@ impl Playback {
         }
         if number >= self.goal {
             self.release_old_desync();
+            if let Some((turn, _)) = self.undecided.take_if(|it| it.1 <= number) {
+                self.desync.get_or_insert(Desync {
+                    turn,
+                    discredits_snapshot: false,
+                    is_outvoted: false,
+                });
+            }
         }
         Some(Request::Play(turn))
     }
@@ -207,7 +219,7 @@ impl Playback {
                 self.ending = Some(turn);
             }
             Event::Lagging { seats } => self.lagging = seats,
-            Event::Started { .. } => self.old_desyncs.clear(),
+            Event::Started { .. } => (self.old_desyncs, self.undecided) = Default::default(),
             Event::Diverged(flag) => {
                 self.compare(flag.turn, &flag.hashes, Some(flag.minority), seat);
                 let has_snapshot = self.snapshot_turn().is_some();
@@ -270,8 +282,10 @@ impl Playback {
             && restored.is_none()
             && votes.len() == seats_of(&|_| true).len()
         {
+            self.undecided.get_or_insert((turn, self.played + UNDECIDED_TURNS_MAX));
             return;
         }
+        self.undecided.take_if(|it| it.0 == turn);
         if !is_outvoted {
             self.upheld = Some(turn);
         }

@@ -29,7 +29,13 @@ export function ForkMatch({ match }: { match: MatchStatus }) {
     if (!/^\d*$/.test(answer)) throw new Error("the turns must be a whole number");
     const body = answer ? { turns: Number(answer) } : {};
     const path = `/v1/matches/${match.id}/fork`;
-    const { status, passes } = await create<{ status: MatchStatus; passes: Pass[] }>(path, body);
+    // A match that stands still is forked at that very turn, whatever an earlier try made of it.
+    const occasion = match.room.phase === "playing" || answer ? "" : `${match.room.turns}`;
+    const { status, passes } = await create<{ status: MatchStatus; passes: Pass[] }>(
+      path,
+      body,
+      occasion,
+    );
     keepPasses(status, passes);
     location.hash = `#/matches/${status.id}`;
   };

@@ -155,3 +155,14 @@ fn a_majority_of_those_who_have_reported_so_far_puts_no_game_out_of_sync() {
     rig.turn(0, &[], &[flag(turn, &[other, own, other])]);
     assert!(rig.notices.contains(&Notice::OutOfSync { turn }));
 }
+
+#[test]
+fn an_outnumbered_game_is_told_though_a_silent_seat_keeps_the_flag_undecided() {
+    let mut rig = Rig::playing(5);
+    let (turn, other, own) = go_wrong(&mut rig);
+    let hashes = (0..).map(Seat).zip([other, own, other]).collect();
+    rig.turn(0, &[], &[Event::Diverged(Divergence { turn, minority: SeatSet::EMPTY, hashes })]);
+    (0..30).for_each(|_| _ = rig.turn(0, &[], &[]));
+    assert!(rig.notices.contains(&Notice::OutOfSync { turn }));
+    assert!(!rig.notices.contains(&Notice::Resyncing));
+}
