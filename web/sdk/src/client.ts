@@ -218,7 +218,8 @@ export class Client {
   send(payload: Uint8Array): number {
     const { session } = this;
     if (this.seat === null) throw new SendError("spectator");
-    if (!this.canSend) throw new SendError(this.spec || this.isOver ? "over" : "not_joined");
+    if (session.hasNoSay || session.outbox.isLeaving) throw new SendError("over");
+    if (!session.hasJoined) throw new SendError("not_joined");
     const seq = session.outbox.pushInput(payload);
     session.flush();
     return seq;
@@ -339,8 +340,8 @@ export class Client {
    * Whether this is a player in a match that still takes inputs. It stays true during a failover.
    */
   get canSend(): boolean {
-    const { seat, spec, hasNoSay, outbox } = this.session;
-    return seat !== null && spec !== null && !hasNoSay && !outbox.isLeaving;
+    const { seat, hasJoined, hasNoSay, outbox } = this.session;
+    return seat !== null && hasJoined && !hasNoSay && !outbox.isLeaving;
   }
 
   /**

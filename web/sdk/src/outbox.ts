@@ -23,6 +23,8 @@ interface Pending {
   state: "unsent" | "sent" | "refused";
   /** When it was last sent, unless the standby has been sent a copy too. */
   unhedgedSince: number | null;
+  /** Once it has been sent, the first turn that can hold it. Its like in an earlier one is another game's. */
+  firstTurn?: number;
 }
 
 type Report = Action & { kind: "report" | "vouch" };
@@ -158,9 +160,9 @@ export class Outbox {
   settle(turn: number, landed: Input): void {
     this.numberFrom(landed.seq + 1);
     while (this.inputs[0] && this.inputs[0].seq <= landed.seq) {
-      const { seq, payload } = this.inputs.shift()!;
+      const { seq, payload, firstTurn = Infinity } = this.inputs.shift()!;
       this.savedAhead.push({ turn, length: payload.length });
-      const saved = seq === landed.seq && equalBytes(payload, landed.payload);
+      const saved = firstTurn <= turn && seq === landed.seq && equalBytes(payload, landed.payload);
       this.notify({ kind: saved ? "input_saved" : "input_lost", seq });
     }
   }
@@ -191,7 +193,10 @@ export class Outbox {
     // Reports beyond the window wait for a receipt. Inputs then wait too, because a saved input
     // shows that the reports before it have arrived.
     const reportsHeld = this.reports.length > WINDOW_REPORTS;
-    const sentInput = this.retryAt === null && !reportsHeld && this.flushInputs(now, send);
+    const sentInput =
+      this.retryAt === null &&
+      !reportsHeld &&
+      this.flushInputs(now, send, Math.max(received, head));
     const intents = [...this.intents.values()].filter(({ sent }) => !sent);
     if (!sentInput && intents.length === 0) return;
     this.flushReports(send);
@@ -259,7 +264,7 @@ export class Outbox {
     this.reportsDue = this.reportsSent < this.reports.length ? 0 : Infinity;
   }
 
-  private flushInputs(now: number, send: Send): boolean {
+  private flushInputs(now: number, send: Send, head: number): boolean {
     let bytes = this.savedAhead.reduce((sum, { length }) => sum + length, 0);
     let sentInput = false;
     for (const input of this.inputs.slice(0, Math.max(WINDOW_INPUTS - this.savedAhead.length, 0))) {
@@ -267,6 +272,7 @@ export class Outbox {
       if (bytes > WINDOW_BYTES) break;
       if (input.state !== "unsent") continue;
       send({ kind: "input", seq: input.seq, payload: input.payload });
+      input.firstTurn ??= head;
       [input.state, input.unhedgedSince, sentInput] = ["sent", now, true];
     }
     return sentInput;

@@ -316,10 +316,20 @@ export class Route {
     );
   }
 
-  closeAll(): void {
+  /** Gives a new login the grace of a new client. The game that it displaces may come back once before it is named. */
+  renewGrace(): void {
+    this.reloadGraceUntil = performance.now() + RELOAD_GRACE_MS;
+  }
+
+  abandonAttempts(): void {
     for (const conn of this.attempts) this.abandon(conn);
+    this.nextDial = 0;
+  }
+
+  closeAll(): void {
+    this.abandonAttempts();
     this.current?.connection.close();
-    [this.current, this.nextDial] = [null, 0];
+    this.current = null;
   }
 
   tick(): void {

@@ -100,6 +100,10 @@ export class Session {
   private departure: number | null = null;
   /** A `left` of this seat in an earlier turn may be a former occupant's. */
   private seatedFrom = 0;
+  /** Whether the next welcome is the first of its pass or login. Another game may have had the seat before that. */
+  private isJoining = true;
+  /** Whether the game may queue inputs: it has been welcomed since it last had to join from outside. */
+  hasJoined = false;
   private ticket = "";
   /** A player's login, which is named with each `hello` once it has one. */
   private login: number | null = null;
@@ -143,9 +147,12 @@ export class Session {
 
   /** Takes a ticket and edges, and starts connecting if the session is new or has failed. */
   renew(ticket: string, edges: EdgeAddress[]): void {
-    // The pass of an assigned seat always needs version 2. The next welcome then tells more.
-    if (this.stage === "failed" && versionFor(ticket) > 1) {
-      [this.seatedFrom, this.departure] = [Infinity, null];
+    if (this.seat !== null && (ticket !== this.ticket || this.login === null)) {
+      this.isJoining = true;
+      this.hasJoined &&= this.stage !== "failed";
+      if (this.login === null) this.route.renewGrace();
+      // The next welcome must not answer a `hello` with the old ticket.
+      if (ticket !== this.ticket) this.route.abandonAttempts();
     }
     this.ticket = ticket;
     this.route.prefer(edges);
@@ -379,7 +386,13 @@ export class Session {
     this.route.adopt(conn, silenceMs);
     if (this.settings.standby) this.standby.welcomed(performance.now(), conn.node);
     this.notify({ kind: "connected", node: conn.node, again: this.welcomes > 0 });
-    if (this.welcomes++ === 0) this.outbox.numberFrom(firstSeq);
+    if (this.isJoining) {
+      [this.isJoining, this.hasJoined] = [false, true];
+      // The pass of an assigned seat always needs version 2.
+      if (versionFor(this.ticket) > 1) [this.seatedFrom, this.departure] = [head, null];
+      this.outbox.numberFrom(firstSeq);
+    }
+    this.welcomes++;
     if (seat !== null && this.login === null) {
       this.login = firstSeq;
       conn.connection.send({ kind: "login", firstSeq });
@@ -388,7 +401,6 @@ export class Session {
     [this.smoothness.isPrimaryWorking, this.smoothness.toldLag] = [true, 0];
     [this.spec, this.seat, this.head] = [spec, seat, Math.max(this.head, head)];
     this.lastSent = conn.helloSent;
-    this.seatedFrom = Math.min(this.seatedFrom, head);
     this.outbox.rewind();
     this.uploads.rewind();
     this.parts.isOffered = false;

@@ -28,6 +28,8 @@ struct Pending {
     refused: bool,
     /// When it was last sent, unless the standby has been sent a copy too.
     unhedged_since: Option<Time>,
+    /// Once it has been sent, the first turn that can hold it. Its like in an earlier one is another game's.
+    first_turn: Option<TurnNumber>,
 }
 
 pub(crate) enum Report {
@@ -144,6 +146,7 @@ impl Outbox {
             payload: payload.into(),
             refused: false,
             unhedged_since: None,
+            first_turn: None,
         });
         Ok(seq)
     }
@@ -216,9 +219,10 @@ impl Outbox {
     pub fn settle(&mut self, now: Time, turn: TurnNumber, landed: Input, out: &mut Output) {
         self.number_from(landed.seq.saturating_add(1));
         while self.inputs.front().is_some_and(|input| input.seq <= landed.seq) {
-            let Some(Pending { seq, payload, .. }) = self.pop_input() else { break };
+            let Some(Pending { seq, payload, first_turn, .. }) = self.pop_input() else { break };
             self.saved_ahead.push_back((turn, payload.len()));
-            if seq == landed.seq && *payload == *landed.payload {
+            let was_sent = first_turn.is_some_and(|it| it <= turn);
+            if was_sent && seq == landed.seq && *payload == *landed.payload {
                 out.trace(now, || Trace::Acked { seq, payload: payload.into() });
                 out.notify(Notice::InputSaved { seq });
             } else {
@@ -273,7 +277,8 @@ impl Outbox {
         if now >= self.reports_due {
             self.flush_reports(now, conn, out);
         }
-        let sent_input = !self.has_too_many_reports() && self.flush_inputs(now, conn, out);
+        let sent_input =
+            !self.has_too_many_reports() && self.flush_inputs(now, conn, missed.end, out);
         if sent_input || self.intents != self.intents_sent {
             self.flush_reports(now, conn, out);
             self.flush_intents(now, conn, missed, out);
@@ -317,10 +322,16 @@ impl Outbox {
         }
     }
 
-    fn flush_inputs(&mut self, now: Time, conn: ConnId, out: &mut Output) -> bool {
+    fn flush_inputs(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        head: TurnNumber,
+        out: &mut Output,
+    ) -> bool {
         let before = self.inputs_sent;
         let bytes_ahead: usize = self.saved_ahead.iter().map(|(_, len)| len).sum();
-        while let Some(Pending { seq, payload, refused, unhedged_since }) =
+        while let Some(Pending { seq, payload, refused, unhedged_since, first_turn }) =
             self.inputs.get_mut(self.inputs_sent)
             && self.retry_at == Time::NEVER
             && self.saved_ahead.len() + self.inputs_sent < WINDOW_INPUTS
@@ -329,6 +340,7 @@ impl Outbox {
             out.trace(now, || Trace::Sent { seq: *seq, payload: payload.to_vec() });
             out.act(now, conn, Action::Input { seq: *seq, payload });
             (*refused, *unhedged_since) = (false, Some(now));
+            first_turn.get_or_insert(head);
             self.inputs_sent += 1;
             self.bytes_sent += payload.len();
         }

@@ -245,6 +245,19 @@ impl Route {
         (self.next_edge, self.first_rejection) = (0, None);
     }
 
+    /// Gives a new login the grace of a new client. The game that it displaces may come back once before it is named.
+    pub fn renew_grace(&mut self, now: Time) {
+        if self.login.is_none() {
+            self.restart_grace_until = now + RESTART_GRACE;
+        }
+    }
+
+    pub fn abandon_attempts(&mut self, now: Time, out: &mut Output) {
+        while let Some(conn) = self.attempts.last() {
+            self.drop_conn(now, conn.id, out);
+        }
+    }
+
     pub fn has_edges(&self) -> bool {
         !self.edges.is_empty()
     }

@@ -123,6 +123,10 @@ pub struct Session {
     departure: Option<TurnNumber>,
     /// A `Left` of this seat in an earlier turn may be a former occupant's.
     seated_from: TurnNumber,
+    /// Whether the next `Welcome` is the first of its pass or login. Another game may have had the seat before that.
+    is_joining: bool,
+    /// Whether the game may queue inputs: it has been welcomed since it last had to join from outside.
+    has_joined: bool,
     caught_up: bool,
     /// The most turns that a world has played which was given up.
     played_before: TurnNumber,
@@ -150,11 +154,6 @@ pub struct Session {
     out: Output,
 }
 
-/// The pass of an assigned seat always needs version 2. The next `Welcome` then tells more.
-fn seated_from(pass: &Pass) -> TurnNumber {
-    if version_for(&pass.ticket) == VERSION { 0 } else { TurnNumber::MAX }
-}
-
 impl Session {
     /// Starts joining a match. The first effect dials an edge.
     pub fn new(now: Time, pass: Pass, config: Config) -> Session {
@@ -167,7 +166,6 @@ impl Session {
             .ticket
             .bytes()
             .fold(config.seed, |seed, byte| seed.rotate_left(7) ^ u64::from(byte));
-        let seated_from = seated_from(&pass);
         let mut session = Session {
             config,
             ticket: pass.ticket,
@@ -178,7 +176,9 @@ impl Session {
             state: SessionState::Receiving,
             position: Position::Undecided { start, download: None },
             departure: None,
-            seated_from,
+            seated_from: 0,
+            is_joining: true,
+            has_joined: false,
             caught_up: false,
             played_before: 0,
             held: false,
@@ -399,8 +399,14 @@ impl Session {
         {
             return Err(WrongPass);
         }
-        if self.state == SessionState::Failed && seated_from(&pass) > 0 {
-            (self.seated_from, self.departure) = (seated_from(&pass), None);
+        if self.seat.is_some() && (pass.ticket != self.ticket || self.route.login.is_none()) {
+            self.is_joining = true;
+            self.has_joined &= self.state != SessionState::Failed;
+            self.route.renew_grace(now);
+            // The next `Welcome` must not answer a `Hello` with the old ticket.
+            if pass.ticket != self.ticket {
+                self.route.abandon_attempts(now, &mut self.out);
+            }
         }
         if let Some(viewer) = &mut self.viewer {
             viewer.caches.renew(pass.caches);

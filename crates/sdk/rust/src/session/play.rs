@@ -172,7 +172,7 @@ impl Session {
         if self.has_no_say() || self.outbox.intents.leave {
             return Err(SendError::Over);
         }
-        if self.spec.is_none() {
+        if !self.has_joined {
             return Err(SendError::NotJoined);
         }
         let seq = self.outbox.push_input(payload)?;

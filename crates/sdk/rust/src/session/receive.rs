@@ -14,7 +14,7 @@ use ironfield_protocol::client::{
 use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
 use ironfield_protocol::turn::{Event, Item, Turn};
-use ironfield_protocol::{Digest, Link, Time};
+use ironfield_protocol::{Digest, Link, Time, TurnNumber};
 use std::time::Duration;
 
 /// How many connections in a row may send a turn that breaks the hash chain. One edge may be
@@ -196,7 +196,12 @@ impl Session {
         }
         self.out.trace(now, || Trace::Welcomed { node, head });
         self.out.notify(Notice::Connected { node, again: self.welcomes > 0 });
-        if self.welcomes == 0 {
+        if std::mem::take(&mut self.is_joining) {
+            self.has_joined = true;
+            // The pass of an assigned seat always needs version 2.
+            if version_for(&self.ticket) != VERSION {
+                (self.seated_from, self.departure) = (head, None);
+            }
             self.outbox.number_from(first_seq);
         }
         if seat.is_some() && self.route.login.is_none() {
@@ -205,7 +210,6 @@ impl Session {
         }
         self.welcomes = self.welcomes.saturating_add(1);
         (self.spec, self.seat, self.head) = (Some(spec), seat, self.head.max(head));
-        self.seated_from = self.seated_from.min(head);
         self.outbox.rewind(now);
         self.uploads = Uploads::default();
         self.ask_for_pings(now, conn);

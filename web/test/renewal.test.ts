@@ -1,0 +1,54 @@
+// What `renew` keeps of the time before it.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { items, scripted } from "./support/script.js";
+
+const DISPLACED = 4;
+const [LEFT, ASSIGNED] = [items.left(0), Uint8Array.of(3, 0, 0)];
+const payload = Uint8Array.of(7);
+const pass = (ticket: string) => ({ match_id: "", seat: 0, ticket, edges: [] });
+
+test("a game that takes its seat back numbers its inputs clear of the other game's", (t) => {
+  const { client, log, newest } = scripted(t);
+  newest().open().welcome().bye(DISPLACED, "superseded:");
+  client.renew(pass("T"));
+  assert.throws(() => client.send(payload), { why: "not_joined" });
+  newest().open().welcome({ head: 1, firstSeq: 9000 });
+  assert.equal(client.send(payload), 9000);
+  newest().turns(log.add(items.input(0, 1, [7])));
+  assert.equal(client.stats().inputsWaiting, 1);
+});
+
+test("no input is saved by a turn that closed before it was sent", (t) => {
+  const { client, log, newest, play, wait } = scripted(t);
+  newest().open().welcome().reset();
+  client.renew(pass("U"));
+  const seq = client.send(payload);
+  wait(100);
+  newest().open().welcome({ head: 1, firstSeq: 9000 });
+  newest().turns(log.add(items.input(0, seq, [7])));
+  assert.deepEqual(play("input_saved", "input_lost"), [{ kind: "input_lost", seq }]);
+});
+
+test("a game that takes its seat back outlasts the other game's one return", (t) => {
+  const { client, newest, stallPage, wait } = scripted(t);
+  newest().open().welcome().bye(DISPLACED, "superseded:");
+  stallPage(31_000);
+  client.renew(pass("T"));
+  for (const isOver of [false, true]) {
+    newest().open().welcome().bye(DISPLACED);
+    wait(100);
+    assert.equal(client.isOver, isOver);
+  }
+});
+
+test("a game that is renewed before it fails does not take a substitute's `left` for its own", (t) => {
+  const { client, log, newest, wait } = scripted(t);
+  newest().open().welcome().reset();
+  client.renew(pass("2.U"));
+  wait(100);
+  newest().open().welcome({ head: 4 });
+  newest().turns(...[LEFT, ASSIGNED, LEFT, ASSIGNED].map((it) => log.add(it)));
+  assert.equal(client.canSend, true);
+});
