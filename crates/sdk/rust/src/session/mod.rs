@@ -29,7 +29,7 @@ use crate::standby::Standby;
 use crate::upload::Uploads;
 use crate::{Failure, Notice, Stats, WrongPass};
 use ironfield_protocol::Pass;
-use ironfield_protocol::client::{ClientMessage, CloseReason, Start, VERSION, version_for};
+use ironfield_protocol::client::{ClientMessage, CloseReason, Start};
 use ironfield_protocol::{Link, MatchId, MatchSpec, NodeId, Seat, Time, TurnNumber};
 use std::time::Duration;
 

@@ -14,7 +14,7 @@ use ironfield_protocol::client::{
 use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
 use ironfield_protocol::turn::{Event, Item, Turn};
-use ironfield_protocol::{Digest, Link, Time, TurnNumber};
+use ironfield_protocol::{Digest, Link, Time};
 use std::time::Duration;
 
 /// How many connections in a row may send a turn that breaks the hash chain. One edge may be
