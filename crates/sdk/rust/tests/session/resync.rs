@@ -162,7 +162,7 @@ fn an_outnumbered_game_is_told_though_a_silent_seat_keeps_the_flag_undecided() {
     let (turn, other, own) = go_wrong(&mut rig);
     let hashes = (0..).map(Seat).zip([other, own, other]).collect();
     rig.turn(0, &[], &[Event::Diverged(Divergence { turn, minority: SeatSet::EMPTY, hashes })]);
-    (0..30).for_each(|_| _ = rig.turn(0, &[], &[]));
+    (0..30).for_each(|_| rig.turn(0, &[], &[]));
     assert!(rig.notices.contains(&Notice::OutOfSync { turn }));
     assert!(!rig.notices.contains(&Notice::Resyncing));
 }
