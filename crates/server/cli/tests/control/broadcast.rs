@@ -7,7 +7,7 @@ use crate::openapi::Api;
 use crate::player::{Sitting, play, sit};
 use ironfield_client::{Client, Config, Failure, Notice, Options, Request};
 use ironfield_protocol::api::{MatchStatus, Pass, ProblemCode};
-use ironfield_protocol::broadcast::{Chunk, File, Head, Offer, Stage};
+use ironfield_protocol::broadcast::{CONTENTS_BYTES_MAX, Chunk, File, Head, Offer, Stage};
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
 use ironfield_protocol::{MatchId, frame};
@@ -227,15 +227,27 @@ fn a_match_of_several_megabytes_is_split_alike_while_live_and_in_the_archive() {
     let id = created.status.id;
     let connect = |pass: &Pass| Client::connect(pass.clone(), options(&lab, true)).unwrap();
     let mut players = Vec::from_iter(created.passes.iter().map(connect));
-    while players[0].played_turns() < 140 {
-        for player in &mut players {
-            while player.next_request().is_some() {}
-            while player.stats().inputs_waiting < 30 && player.send(&[7; 1000]).is_ok() {}
-            player.wait(Duration::from_millis(1));
+    // How full the turns get depends on how fast this thread runs.
+    let (mut sizes, mut firsts) = (Vec::new(), (0..).step_by(128));
+    let first = until("128 turns are too large for a file, and 16 of them are not", || {
+        let first = firsts.next()?;
+        while sizes.len() < first + 140 {
+            for (seat, player) in players.iter_mut().enumerate() {
+                while let Some(request) = player.next_request() {
+                    if let (0, Request::Play(turn)) = (seat, request) {
+                        sizes.push(turn.bytes().len());
+                    }
+                }
+                while player.stats().inputs_waiting < 30 && player.send(&[7; 1000]).is_ok() {}
+                player.wait(Duration::from_millis(1));
+            }
         }
-    }
+        let size = |from: usize, count: usize| sizes[from..][..count].iter().sum::<usize>();
+        let is_heavy = size(first, 128) > CONTENTS_BYTES_MAX;
+        (is_heavy && size(first + 64, 16) < CONTENTS_BYTES_MAX - 1024).then_some(first as u32)
+    });
     let pass = broadcast(&api, id, json!({ "caches": [lab.url(2)] }));
-    let files = [turns(0, 128), turns(64, 16), turns(127, 1)];
+    let files = [turns(first, 128), turns(first + 64, 16), turns(first + 127, 1)];
     let live = files.map(|file| Folder::new(&lab, &lab.url(1), &pass).settled(file).unwrap());
     assert!(live[0].is_empty() && !live[1].is_empty());
 

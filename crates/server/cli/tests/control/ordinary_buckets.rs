@@ -170,8 +170,10 @@ fn the_mark_and_the_founding_are_written_again_before_they_are_a_day_old() {
     // This server's objects are files, whose dates can be set.
     let _s3 = start_s3(&lab, address);
     let lab = lab.with_cell(IN_BUCKET);
-    let founding = std::fs::read_dir(lab.path("s3/bucket/cells/0/foundings")).unwrap().next();
-    let files = [founding.unwrap().unwrap().path(), lab.path("s3/bucket/cells/0/mark")];
+    let founding = until("the founding is recorded", || {
+        std::fs::read_dir(lab.path("s3/bucket/cells/0/foundings")).ok()?.next()?.ok()
+    });
+    let files = [founding.path(), lab.path("s3/bucket/cells/0/mark")];
     let yesterday = SystemTime::now() - Duration::from_secs(23 * 3600);
     files.iter().for_each(|it| std::fs::File::open(it).unwrap().set_modified(yesterday).unwrap());
     for file in files {
