@@ -257,6 +257,16 @@ test("a substitute answers neither for its forerunner's drop nor for its no-show
   assert.deepEqual(ruleOn([startedWith(0), second("joined")], noShow).both, [[], []]);
 });
 
+test("the substitute of a lagging player has its time to come, though the seat is dropped", () => {
+  const lagging = (...seats: number[]) => ({ kind: "lagging", seats });
+  const two = { occupants: [occupant(null, "substituted"), occupant(2, null)] };
+  const rule = (then: number[], timeoutS?: number) =>
+    ruleOn([startedWith(0, 1), lagging(1), lagging(...then), second("dropped")], two, [], timeoutS);
+  assert.deepEqual(rule([0, 1]).both, [[], []]);
+  assert.deepEqual(rule([]).both, [[], [1]]);
+  assert.deepEqual(rule([0, 1], 1).both, [[], [1]]);
+});
+
 test("a removal does not excuse a player whose exit was settled", () => {
   const rule = (exit: string | null) =>
     ruleOn([startedWith(0, 1), second("left")], {

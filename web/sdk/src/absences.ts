@@ -47,6 +47,8 @@ export function findAbsences(
   const replaced = new Map<Occupant, number>();
   let [playing, goneAt, ending] = [new Set<number>(), new Map<number, number>(), 0];
   const droppedAt = new Map<number, number>();
+  /** For each seat, the turn since which it lags, or did so until it was dropped. */
+  const laggingFrom = new Map<number, number>();
   const [played, left, leftBeforeStart] = [new Set<number>(), new Set<number>(), new Set<number>()];
   const isDue = (substitute: Occupant, turn: number): boolean =>
     (substitute.fromTurn ?? 0) + spec.startTimeoutS * spec.turnHz <= turn;
@@ -60,6 +62,13 @@ export function findAbsences(
     }
     return absentee;
   };
+  /** Whether `player` took an empty or lagging seat as a substitute, and at `turn` has time to come. */
+  const isAwaited = (seat: number, player: Occupant, turn: number): boolean => {
+    const all = result.seats[seat]!.occupants;
+    const isSubstitute = all[all.indexOf(player) - 1]?.exit === "substituted";
+    const lagged = isSubstitute && (laggingFrom.get(seat) ?? Infinity) < (player.fromTurn ?? 0);
+    return (lagged || absenteeOf(seat, player) !== undefined) && !isDue(player, turn);
+  };
   for (const { number, items } of turns) {
     for (const item of items) {
       if (item.kind === "started") {
@@ -70,26 +79,31 @@ export function findAbsences(
         for (const seat of played) if (!left.has(seat)) played.delete(seat);
         for (const seat of playing) played.add(seat);
         replaced.clear();
+        laggingFrom.clear();
+      } else if (item.kind === "lagging") {
+        for (const seat of playing) if (!item.seats.includes(seat)) laggingFrom.delete(seat);
+        for (const seat of item.seats) if (!laggingFrom.has(seat)) laggingFrom.set(seat, number);
       } else if (item.kind === "ending") ending = number;
       else if (item.kind === "joined") {
         playing.add(item.seat);
         played.add(item.seat);
         goneAt.delete(item.seat);
+        laggingFrom.delete(item.seat);
       } else if (item.kind === "assigned") {
         const [former, gone] = [
           formerOccupant(result, item.seat, number - 1),
           goneAt.get(item.seat),
         ];
         const absentee = former && absenteeOf(item.seat, former);
-        if (former && absentee) {
-          unrelieved.add(absentee);
-          if (!isDue(former, number)) excused.add(former);
-        }
+        if (absentee) unrelieved.add(absentee);
+        if (former && isAwaited(item.seat, former, number)) excused.add(former);
+        laggingFrom.delete(item.seat);
         for (const player of [absentee, former]) {
           if (player && gone !== undefined) replaced.set(player, gone);
         }
         for (const seats of [goneAt, played, left, leftBeforeStart]) seats.delete(item.seat);
       } else if (item.kind === "left" || item.kind === "dropped") {
+        if (item.kind === "left" && playing.has(item.seat)) laggingFrom.delete(item.seat);
         if (playing.delete(item.seat)) goneAt.set(item.seat, number);
         if (item.kind === "dropped") droppedAt.set(item.seat, number);
         else left.add(item.seat);
@@ -108,7 +122,7 @@ export function findAbsences(
     const occupant = occupants.at(-1);
     const absentee = occupant && absenteeOf(seat, occupant);
     if (absentee) unrelieved.add(absentee);
-    if (goneAt.has(seat) && (!absentee || isDue(occupant, ending))) quitters.add(seat);
+    if (goneAt.has(seat) && !(occupant && isAwaited(seat, occupant, ending))) quitters.add(seat);
     // Only a log that named its players has said whom an official removed.
     if (leftBeforeStart.has(seat) && player != null) quitters.add(seat);
   }

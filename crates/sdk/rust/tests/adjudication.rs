@@ -394,6 +394,21 @@ fn a_substitute_does_not_answer_for_its_forerunners_drop() {
 }
 
 #[test]
+fn the_substitute_of_a_lagging_player_has_its_time_to_come_though_the_seat_is_dropped() {
+    let lagging = |seats| Event::Lagging { seats: SeatSet::from_bits(seats) };
+    let rule = |turns, then| {
+        let started = Event::Started { present: SeatSet::all(2) };
+        let events = [started, lagging(0b10), lagging(then), Event::Dropped { seat: Seat(1) }];
+        let all = [(None, Some(Exit::Substituted)), (Some(2), None)];
+        let replay = occupied(replay(played(turns, &events, &[]), [None; 2]), &all, |_| {});
+        forfeits(adjudicate(&replay, |_: &Idle| None).unwrap())
+    };
+    assert_eq!(rule(8, 0b11), (vec![], false));
+    assert_eq!(rule(8, 0), (vec![], true), "it came, and went");
+    assert_eq!(rule(700, 0b11), (vec![], true), "it has had its time to come");
+}
+
+#[test]
 fn a_forks_no_show_forfeits_if_its_substitute_never_comes_though_it_played_in_the_parent() {
     let starts = [2, 1].map(|count| Event::Started { present: SeatSet::all(count) });
     let all = [(None, Some(Exit::Substituted)), (Some(2), None)];

@@ -35,30 +35,42 @@ impl Absences {
         let (mut found, mut replaced) = (Absences::default(), Vec::new());
         let (mut playing, mut gone_at, mut ending) = (SeatSet::EMPTY, BTreeMap::new(), 0);
         let [mut played, mut left, mut left_before_start] = [SeatSet::EMPTY; 3];
+        // For each seat, the turn since which it lags, or did so until it was dropped.
+        let mut lagging_from: BTreeMap<Seat, TurnNumber> = BTreeMap::new();
         for turn in replay.turns() {
             let now = turn.number();
             for event in turn.events() {
                 if let Event::Left { seat } = event {
                     left.insert(seat);
+                    lagging_from.retain(|&it, _| it != seat || !playing.contains(seat));
                 }
                 match event {
+                    Event::Lagging { seats } => {
+                        lagging_from.retain(|&it, _| !(playing - seats).contains(it));
+                        seats.iter().for_each(|it| _ = lagging_from.entry(it).or_insert(now));
+                    }
                     Event::Started { present } => {
                         gone_at.retain(|_, &mut (gone, _)| !may_be_misled(gone));
                         let gone: SeatSet = std::mem::take(&mut gone_at).into_keys().collect();
                         (playing, left_before_start) = (present, left_before_start | (gone & left));
                         played = (played & left) | present;
                         replaced.clear();
+                        lagging_from.clear();
                     }
                     Event::Joined { seat } => {
                         playing.insert(seat);
                         played.insert(seat);
                         gone_at.remove(&seat);
+                        lagging_from.remove(&seat);
                     }
                     Event::Assigned { seat, .. } => {
                         let gone = gone_at.remove(&seat).map(|(gone, _)| gone);
+                        let lagged = lagging_from.remove(&seat);
                         if let Some(at) = former_occupant(result, seat, now.saturating_sub(1)) {
                             let absentee = absentee(result, (seat, at), gone, played);
-                            if absentee.is_some() && !is_due(result, (seat, at), grace, now) {
+                            let was_away =
+                                absentee.is_some() || came_since(result, (seat, at), lagged);
+                            if was_away && !is_due(result, (seat, at), grace, now) {
                                 found.excused.insert((seat, at));
                             }
                             found.unrelieved.extend(absentee);
@@ -94,7 +106,9 @@ impl Absences {
             let player = (seat, said.occupants.len().saturating_sub(1));
             let absentee = absentee(result, player, gone, played);
             found.unrelieved.extend(absentee);
-            let is_own = absentee.is_none() || is_due(result, player, grace, ending);
+            let lagged = lagging_from.remove(&seat);
+            let was_away = absentee.is_some() || came_since(result, player, lagged);
+            let is_own = !was_away || is_due(result, player, grace, ending);
             // Only a log that named its players has said whom an official removed.
             if gone.is_some() && is_own || left_before_start.contains(seat) && said.player.is_some()
             {
@@ -120,6 +134,13 @@ fn absentee(
         None => all[at].no_show && !played.contains(seat),
     };
     forerunners.filter(was_absent).last().map(|at| (seat, at))
+}
+
+/// Whether this player took the seat as a substitute after `turn`.
+fn came_since(result: &MatchResult, (seat, at): Player, turn: Option<TurnNumber>) -> bool {
+    let all = &result.seats[seat.index()].occupants;
+    let is_substitute = at > 0 && all[at - 1].exit == Some(Exit::Substituted);
+    is_substitute && turn.is_some() && turn < all[at].from_turn
 }
 
 /// Whether a substitute has had its `grace` by `turn`.

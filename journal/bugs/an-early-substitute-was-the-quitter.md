@@ -1,0 +1,23 @@
+# A substitute who was named before its seat was dropped had no time to come
+
+**State:** fixed. **Found by:** a review of the rulings on substitutes.
+
+## How it showed
+
+A player lost its connection, and an official named a substitute while the seat was only `Lagging`. The seat was dropped while the substitute was loading, and the rival left. `adjudicate` called the substitute a quitter, though its `start_timeout_s` had not passed.
+
+## Cause
+
+The ruling took a seat for empty only from its `Dropped`.
+
+## Fix
+
+In both SDKs, a substitute also has its time if its seat lagged from before it was named until the drop. Its forerunner, who was never dropped and may only have been slow, does not forfeit.
+
+## Test
+
+`the_substitute_of_a_lagging_player_has_its_time_to_come_though_the_seat_is_dropped`, and its twin in result.test.ts. Both failed without the fix.
+
+## Cost
+
+None.
