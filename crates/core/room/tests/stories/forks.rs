@@ -176,6 +176,24 @@ fn seats_that_go_in_a_last_pause_stay_gone_in_a_fork_and_in_its_rewind_and_are_n
 }
 
 #[test]
+#[should_panic(expected = "the fork expects a removed player")]
+fn a_dropped_player_who_is_removed_and_replaced_in_the_last_pause_stays_gone_in_a_fork() {
+    let mut parent = playing(&["ann", "bob", "cat", "dan"], Policy::default());
+    parent.say_outcome(1, b"bob wins");
+    parent.run(2);
+    parent.vanish(1);
+    parent.run(10 * parent.room.spec().drop_after_s + 10);
+    parent.pause().unwrap();
+    parent.run(2);
+    parent.order(Order::Remove(Seat(1), Default::default())).unwrap();
+    parent.run(2);
+    assert_eq!(cast(&fork(&parent, ALL)), "ann (bob) cat dan");
+    assign(&mut parent, 1, "eve").unwrap();
+    parent.run(2);
+    assert_ne!(cast(&fork(&parent, ALL)), "ann bob cat dan", "the fork expects a removed player");
+}
+
+#[test]
 fn a_loser_cannot_hold_open_the_fork_of_a_game_whose_winner_has_left() {
     let mut parent = playing(&["ann", "bob"], Policy::default());
     parent.finish_with(0, b"ann wins");
