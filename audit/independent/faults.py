@@ -199,14 +199,6 @@ class Faults:
             cluster.start(follower)
             await sleep(self.random.uniform(0.1, 0.5))
             await self.harm("power_loss", leader)
-        # Unless the follower's folder was filled first, the leader's reboot may hide a backup.
-        for _ in range(300):
-            passes, said = await cluster.health(follower)
-            if "beside another host's loss or reboot" in said:
-                return await cluster.order(follower, "accept-archive")
-            if passes:
-                return
-            await sleep(0.2)
 
     async def close_together(self, target):
         """The leader freezes, and its successor is killed as it takes over."""

@@ -57,7 +57,6 @@ class Cell:
         self.cell_count, self.later_cells, self.closing, self.retired = cells, {}, set(), set()
         self.twins, self.name_of, self.bucket_port = {}, address, 9000
         self.flags_of, self.launcher, self.etcd_scheme, self.etcd_flags = defaultdict(list), [], "http", []
-        self.rebooted, self.replaced = set(), set()
         self.keys, self.memory = folder / "keys", folder / "memory"
         names = [f"--name={address(node)}" for node in (*range(1, 23), CACHE)]
         subprocess.run([binary, "keys", "new", self.keys, *names], check=True, capture_output=True)
@@ -280,7 +279,6 @@ class Cell:
         self.reboot(node)
 
     def reboot(self, node):
-        self.rebooted.add(node)
         shutil.rmtree(self.memory / f"run{node}", ignore_errors=True)
 
     # Disks
@@ -298,7 +296,6 @@ class Cell:
         await asyncio.to_thread(shell, copy)
 
     async def replace_disk(self, node, backup):
-        self.replaced.add(node)
         restore = f"; cp -aT {self.memory}/backup{node} {self.disk(node)}" if backup else ""
         await asyncio.to_thread(shell, f"find {self.disk(node)} -mindepth 1 -delete{restore}")
 

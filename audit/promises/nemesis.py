@@ -200,21 +200,10 @@ class Nemesis:
             await sleep(0.2)
         return problems
 
-    async def lasting_complaints(self):
-        """What health says after 60 s. A disk that was lost beside another host's reboot may take one `accept-archive`."""
-        cell, deadline = self.cell, now() + 60_000
-        may_accept = any(cell.rebooted - {node} for node in cell.replaced)
-        while (problems := await self.complaints(0.2)) and now() < deadline:
-            if may_accept and any("beside another host's loss or reboot" in text for text in problems):
-                may_accept = (await cell.http(min(cell.replaced), "POST", "/v1/cluster/accept-archive"))[0] != 200
-        if not problems:
-            cell.rebooted, cell.replaced = set(), set()
-        return problems
-
     async def recovery(self):
         """Waits for what must follow once no fault is in force. Returns whether another disk may now be lost."""
         began = now()
-        stuck, problems = await gather(self.stuck(), self.lasting_complaints())
+        stuck, problems = await gather(self.stuck(), self.complaints(60))
         expect("Q1", not stuck, f"30 s after every fault was undone, these matches still stood still: {stuck}")
         expect("Q1", not problems, f"60 s after every fault was undone, health still said: {problems}")
         note("recovered", began, until=now())
