@@ -1,6 +1,6 @@
 # A group can begin an era that it has forgotten a second time
 
-**State:** open. **Found by:** the simulator (seed 1070002421 of `--mix plain,losses,forget`, at `deec643b`).
+**State:** gone since `677e8c67`, when seals took the place of eras. The rest of this page is from before that. **Found by:** the simulator (seed 1070002421 of `--mix plain,losses,forget`, at `deec643b`).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Backups from before a cell grew can bring a group's old log back
 
-**State:** open, no fix is possible. **Found by:** an independent review (R4).
+**State:** fixed later, by [the hold](../hold.md), as `backups_from_before_the_cell_grew_change_no_turn` shows. What remains is the known issue `backup-passes-for-power-cut`. The rest of this page is from before that. **Found by:** an independent review (R4).
 
 ## How it showed
 

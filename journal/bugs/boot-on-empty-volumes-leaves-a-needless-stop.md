@@ -1,6 +1,6 @@
 # Two machines that booted on empty volumes leave a group stopped after the true ones are back
 
-**State:** open, no fix is possible. **Found by:** an independent review (F11).
+**State:** fixed later, by [the hold](../hold.md), and its test now passes. The rest of this page is from before that. **Found by:** an independent review (F11).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A wrong clock that has left no sign ranks two accepted losses
 
-**State:** open, no fix is possible. **Found by:** the work on an independent review's findings.
+**State:** gone since `677e8c67`, when seals took the place of eras. The rest of this page is from before that. **Found by:** the work on an independent review's findings.
 
 ## How it showed
 
