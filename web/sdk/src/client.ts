@@ -161,8 +161,8 @@ export class Client {
    */
   restored(hash: bigint | null): void {
     const { origin } = this.playback;
-    if (typeof origin === "string" || origin.loaded) return;
-    if (hash !== origin.claim.hash) return void this.session.distrustSnapshot();
+    if (typeof origin === "string" || origin.loaded || this.session.stage === "ended") return;
+    if (hash !== origin.claim.hash) return this.session.reject(origin.claim.turn);
     origin.loaded = true;
     this.playback.remember(origin.claim.turn, hash);
   }
@@ -351,7 +351,7 @@ export class Client {
    * so in a game with a clock the world's hash after the very last turn is different.
    */
   get finalHash(): bigint | null {
-    return this.playback.finalHash;
+    return this.session.resync.finalHash ?? this.playback.finalHash;
   }
 
   /** Why a connection last failed. Look here when a client never manages to join. */

@@ -1,13 +1,23 @@
 // Decides what a client does once its world differs from the others'.
 //
 // One that a majority has outvoted plays on until the next snapshot has had time to win its vote, and
-// then loads that. An older one would only lead through the same bug again.
+// then loads that. An older one would only lead through the same bug again. So it keeps its world until
+// the new one has come, and if an edge has nothing new enough, it plays on and asks again later.
 
 import type { Desync, Playback } from "./playback.js";
 import type { MatchSpec } from "./spec.js";
+import type { Stream } from "./stream.js";
 
-/** After this many reloads in a row that found no new snapshot, the client keeps its own world. */
+/** After this many reloads in a row whose snapshot was bad, the client keeps its own world. */
 const VAIN_RELOADS_MAX = 3;
+/** The most votes' time between two requests for the awaited snapshot. */
+const RETRY_VOTES_MAX = 20;
+
+/** The stream of a world that has been set aside. */
+export interface FormerWorld {
+  stream: Stream;
+  caughtUp: boolean;
+}
 
 export class Resync {
   /** How many turns the world had played that was last given up. The seat has had its say about those. */
@@ -19,6 +29,12 @@ export class Resync {
   /** The same for the last reload. */
   private lastAwaited = Infinity;
   private vainReloads = 0;
+  /** How many turns had been played when the awaited snapshot was last asked for. */
+  private askedAt = 0;
+  /** The outvoted world, while that request is open. */
+  private kept: FormerWorld | null = null;
+  /** The final hash that a player has reported of a world since given up. The room keeps the first. */
+  finalHash: bigint | null = null;
 
   constructor(private readonly isWanted: boolean) {}
 
@@ -27,6 +43,7 @@ export class Resync {
     desync: Desync,
     playback: Playback,
     spec: MatchSpec,
+    isPlayer: boolean,
   ): { mayReload: boolean; blamesSnapshot: boolean } {
     const wasReloaded = (playback.snapshotTurn ?? -1) >= this.lastAwaited;
     if (wasReloaded) this.vainReloads = 0;
@@ -39,7 +56,11 @@ export class Resync {
     const hasNewer =
       mayReload && desync.turn >= playback.goal && playback.snapshotDue >= desync.turn;
     const isAboutIt = playback.snapshotTurn === desync.turn;
-    const blamesSnapshot = desync.discreditsSnapshot && (isAboutIt || !(wasReloaded || hasNewer));
+    const hasHadLastWord = isPlayer && playback.ending !== null;
+    // A game that is still catching up has no world of its own yet.
+    const keepsWorld = playback.played > playback.goal && (!this.isWanted || hasHadLastWord);
+    const blamesSnapshot =
+      desync.discreditsSnapshot && (isAboutIt || !(wasReloaded || hasNewer || keepsWorld));
     return { mayReload, blamesSnapshot };
   }
 
@@ -57,20 +78,38 @@ export class Resync {
     return isOff;
   }
 
-  /** Returns true once, when it is time to reload. */
-  takeDue(playback: Playback, spec: MatchSpec): boolean {
+  /** Whether it is time to ask for the snapshot. */
+  isDue(playback: Playback, spec: MatchSpec): boolean {
     if (this.outvotedAt === null || playback.snapshotDue < this.outvotedAt) return false;
     this.awaited ??= playback.snapshotDue;
-    const isSettled = playback.played - this.awaited > Math.max(3 * spec.turnHz, 30) + 1;
-    if (!isSettled || !playback.isBetweenTurns || playback.ending !== null) return false;
-    [this.lastAwaited, this.spokenBelow] = [this.awaited, playback.played];
-    this.vainReloads += 1;
+    const [vote, since] = [Math.max(3 * spec.turnHz, 30), Math.max(this.askedAt, this.awaited)];
+    const pause = Math.min(Math.max((since - this.awaited) / 2, vote), RETRY_VOTES_MAX * vote);
+    return playback.played - since > pause + 1 && playback.ending === null;
+  }
+
+  /** Keeps the outvoted world while its snapshot is asked for. */
+  keep(former: FormerWorld): void {
+    [this.kept, this.askedAt] = [former, former.stream.playback.played];
+  }
+
+  /** Gives the outvoted world back if its reload is offered an old snapshot, or none. */
+  takeBack(offered: number | null): FormerWorld | null {
+    const { kept, awaited } = this;
+    if (offered !== null && offered >= (awaited ?? 0)) return null;
+    this.kept = null;
+    return kept;
+  }
+
+  /** Gives up the outvoted world, if one is still kept. */
+  commitToReload(): void {
+    if (!this.kept || this.awaited === null) return;
+    [this.lastAwaited, this.spokenBelow] = [this.awaited, this.kept.stream.playback.played];
+    [this.kept, this.vainReloads] = [null, this.vainReloads + 1];
     this.forgetWorld();
-    return true;
   }
 
   /** Notes that the world which was outvoted has gone. */
   forgetWorld(): void {
-    [this.outvotedAt, this.awaited] = [null, null];
+    [this.outvotedAt, this.awaited, this.askedAt] = [null, null, 0];
   }
 }

@@ -222,28 +222,43 @@ export class Session {
   keepInSync(): void {
     const { resync, spec } = this;
     const { playback } = this.stream;
-    if (!spec) return;
+    // The flag's own turn may ask for the world's state, or its final hash.
+    if (!spec || !playback.isBetweenTurns) return;
+    resync.commitToReload();
     const { desync, upheld } = playback;
     [playback.desync, playback.upheld] = [null, null];
     if (resync.callOff(upheld)) this.caughtUp = false;
     if (desync) {
-      const { mayReload, blamesSnapshot } = resync.judge(desync, playback, spec);
-      if (blamesSnapshot && this.distrustSnapshot()) return;
+      const { mayReload, blamesSnapshot } = resync.judge(
+        desync,
+        playback,
+        spec,
+        this.seat !== null,
+      );
+      const [origin, isLive] = [playback.snapshotTurn, playback.played > playback.goal];
+      if (blamesSnapshot && origin !== null) {
+        if (isLive) resync.spokenBelow = Math.max(resync.spokenBelow, playback.played);
+        if (isLive && origin !== desync.turn) {
+          this.notify({ kind: "out_of_sync", turn: desync.turn });
+          this.notify({ kind: "resyncing" });
+        }
+        return this.reject(origin);
+      }
       this.notify({ kind: "out_of_sync", turn: desync.turn });
       if (mayReload && resync.plan(desync.turn)) this.notify({ kind: "resyncing" });
     }
-    if (this.stage === "receiving" && !this.outbox.isLeaving && resync.takeDue(playback, spec)) {
+    if (this.stage === "receiving" && !this.outbox.isLeaving && resync.isDue(playback, spec)) {
+      resync.keep({ stream: this.stream, caughtUp: this.caughtUp });
       // A later snapshot could skip a turn that holds one of our inputs.
-      this.giveUpWorld({ kind: "snapshot", before: this.stream.received });
+      this.switchTo(new Stream({ kind: "snapshot", before: this.stream.received }));
     }
   }
 
-  /** If the world came from a snapshot, starts again from before it. Returns whether it did. */
-  distrustSnapshot(): boolean {
-    const turn = this.stream.playback.snapshotTurn;
-    if (turn === null || this.stage === "ended") return false;
-    this.reject(turn);
-    return true;
+  /** Goes back to the outvoted world if its reload is offered an old snapshot, or none. Returns whether it did. */
+  declineIfOld(offered: number | null): boolean {
+    const former = this.stream.isFlowing ? null : this.resync.takeBack(offered);
+    if (former) this.switchTo(former.stream, former.caughtUp);
+    return former !== null;
   }
 
   /**
@@ -270,10 +285,16 @@ export class Session {
   }
 
   private giveUpWorld(start: Start): void {
+    const { resync } = this;
+    resync.commitToReload();
+    resync.forgetWorld();
+    if (this.seat !== null && this.caughtUp) resync.finalHash ??= this.stream.playback.finalHash;
+    this.switchTo(new Stream(start));
+  }
+
+  private switchTo(stream: Stream, caughtUp = false): void {
     this.playedBefore = Math.max(this.playedBefore, this.stream.playback.played);
-    this.stream = new Stream(start);
-    this.caughtUp = false;
-    this.resync.forgetWorld();
+    [this.stream, this.caughtUp] = [stream, caughtUp];
     if (this.stage === "failed") return;
     this.stop("failed");
     this.start();
@@ -410,7 +431,7 @@ export class Session {
       patience || DOWNLOAD_PATIENCE_MS,
       DOWNLOAD_PATIENCE_MS_MAX,
     );
-    this.stream.welcomed(welcome);
+    if (head > 0 || !this.declineIfOld(null)) this.stream.welcomed(welcome);
   }
 
   private readWelcomed(conn: EdgeConnection, message: ServerMessage, spec: MatchSpec): void {
@@ -427,6 +448,7 @@ export class Session {
         return this.hedge.primaryDelivered(now, periodMs(spec), roundTripMs);
       }
       case "snapshot":
+        if (this.declineIfOld(message.header.claim.turn)) return;
         if (!this.stream.header(message.header, spec)) this.reject(message.header.claim.turn);
         return;
       case "chunk": {
@@ -484,6 +506,7 @@ export class Session {
 
   /** Takes a turn from any connection. The first copy to arrive is the one that counts. */
   readTurn(turn: Turn, spec: MatchSpec): void {
+    if (turn.number === 0 && this.declineIfOld(null)) return;
     const verdict = this.stream.turn(turn, spec);
     if (verdict === "next") {
       this.chainBreaks = 0;

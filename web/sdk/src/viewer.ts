@@ -192,7 +192,9 @@ export class Viewer {
     stream.playback.goal = Math.max(head - kept, 0);
     const before = stream.start.kind === "snapshot" ? stream.start.before : 0;
     const isWanted = this.partFailures < PART_FAILURES_MAX && !this.hasMissedTheEnd;
-    if (!offer || offer.header.claim.turn >= before || !isWanted) return stream.beginFromSeed(spec);
+    const isUsable = offer !== null && offer.header.claim.turn < before && isWanted;
+    if (this.session.declineIfOld(isUsable ? offer.header.claim.turn : null)) return;
+    if (!isUsable) return stream.beginFromSeed(spec);
     const { turn } = offer.header.claim;
     if (this.withdrawn.has(turn)) throw new Malformed("the offer of a withdrawn snapshot");
     const begun = stream.isDownloading ? this.download : null;

@@ -1,8 +1,9 @@
 //! The part of a session that faces the game. It hands out requests, and takes inputs and hashes.
 
+use super::resync::FormerWorld;
 use super::{Position, Session, SessionState};
 use crate::outbox::Report;
-use crate::playback::{Playback, World};
+use crate::playback::World;
 use crate::saved_states::claim;
 use crate::trace::Trace;
 use crate::{Failure, Notice, Request, SavedState, SendError};
@@ -68,7 +69,7 @@ impl Session {
 
     /// The hash that the server records. See [`Client::final_hash`](crate::Client::final_hash).
     pub fn final_hash(&self) -> Option<StateHash> {
-        self.playback.final_hash
+        self.resync.final_hash.or(self.playback.final_hash)
     }
 
     /// Answers [`Request::Restore`] with the loaded world's hash, or `None` if it did not load.
@@ -80,13 +81,6 @@ impl Session {
         } else {
             self.reject_snapshot(now, turn);
         }
-    }
-
-    /// If the world came from a snapshot, starts again from before it. Returns whether it did.
-    pub(super) fn distrust_snapshot(&mut self, now: Time) -> bool {
-        let Some(turn) = self.playback.snapshot_turn() else { return false };
-        self.reject_snapshot(now, turn);
-        true
     }
 
     pub(super) fn reject_snapshot(&mut self, now: Time, turn: TurnNumber) {
@@ -105,12 +99,26 @@ impl Session {
         self.give_up_world(now, start);
     }
 
-    pub(super) fn give_up_world(&mut self, now: Time, start: Start) {
-        self.resync.forget_world();
-        self.position = Position::Undecided { start, download: None };
+    /// Makes way for a new stream, which the next connection asks for.
+    pub(super) fn set_world_aside(&mut self, now: Time, start: Start) -> FormerWorld {
         self.played_before = self.played_before.max(self.playback.played);
-        self.playback = Playback::default();
-        (self.caught_up, self.chain_breaks) = (false, 0);
+        self.chain_breaks = 0;
+        let undecided = Position::Undecided { start, download: None };
+        FormerWorld {
+            position: std::mem::replace(&mut self.position, undecided),
+            playback: std::mem::take(&mut self.playback),
+            caught_up: std::mem::take(&mut self.caught_up),
+            set_aside_at: now,
+        }
+    }
+
+    fn give_up_world(&mut self, now: Time, start: Start) {
+        self.commit_to_reload();
+        self.resync.forget_world();
+        let former = self.set_world_aside(now, start);
+        if self.seat.is_some() && former.caught_up {
+            self.resync.final_hash = self.resync.final_hash.or(former.playback.final_hash);
+        }
         if self.state == SessionState::Complete {
             (self.state, self.cut_off_at) = (SessionState::Receiving, None);
         }

@@ -220,7 +220,7 @@ impl Session {
             (*download, self.playback.goal) = (None, head);
             // A match that has no turns yet waits for `Ready`, so the game must begin without one.
             if head == 0 || *start == Start::Turn(0) {
-                self.begin_from_seed();
+                self.begin_from_seed(now);
             }
         }
         Ok(())
@@ -235,8 +235,10 @@ impl Session {
         }
     }
 
-    pub(super) fn begin_from_seed(&mut self) {
-        if let Some(spec) = &self.spec {
+    pub(super) fn begin_from_seed(&mut self, now: Time) {
+        if !self.decline_if_old(now, None)
+            && let Some(spec) = &self.spec
+        {
             self.position = Position::Flowing { next: 0, link: Link::genesis(spec) };
             self.playback.begin(spec);
             self.route.download_patience = Duration::ZERO;
@@ -248,6 +250,9 @@ impl Session {
         now: Time,
         header: SnapshotHeader,
     ) -> Result<(), ProtocolViolation> {
+        if self.decline_if_old(now, Some(header.claim.turn)) {
+            return Ok(());
+        }
         match (&mut self.position, &self.spec) {
             (Position::Undecided { start: Start::Snapshot { before }, download }, Some(spec))
                 if header.claim.turn < *before =>
@@ -275,6 +280,7 @@ impl Session {
         let SnapshotHeader { claim, link, .. } = download.header;
         let state = download.unpack();
         let digest = Digest::of(&state);
+        self.commit_to_reload();
         self.out.await_load();
         self.out.trace(now, || Trace::Snapshot { turn: claim.turn, digest, hash: None });
         if digest == claim.digest {
@@ -317,7 +323,7 @@ impl Session {
 
     pub(super) fn extend_chain(&mut self, now: Time, turn: &Turn) -> Result<(), ProtocolViolation> {
         if matches!(self.position, Position::Undecided { .. }) && turn.number() == 0 {
-            self.begin_from_seed();
+            self.begin_from_seed(now);
         }
         let Position::Flowing { next, link } = self.position else { return Err(ProtocolViolation) };
         let repeat = turn.number() < next;

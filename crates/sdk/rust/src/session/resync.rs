@@ -1,17 +1,30 @@
 //! Decides what a client does once its world differs from the others'.
 //!
 //! One that a majority has outvoted plays on until the next snapshot has had time to win its vote, and then
-//! loads that. An older one would only lead through the same bug again.
+//! loads that. An older one would only lead through the same bug again. So it keeps its world until the new
+//! one has come, and if an edge has nothing new enough, it plays on and asks again later.
 
-use super::{Session, SessionState};
+use super::{Position, Session, SessionState};
 use crate::Notice;
-use crate::playback::Desync;
+use crate::playback::{Desync, Playback};
+use crate::trace::Trace;
 use ironfield_protocol::client::Start;
 use ironfield_protocol::limits::voting_turns;
-use ironfield_protocol::{Time, TurnNumber};
+use ironfield_protocol::{StateHash, Time, TurnNumber};
 
-/// After this many reloads in a row that found no new snapshot, the client keeps its own world.
+/// After this many reloads in a row whose snapshot was bad, the client keeps its own world.
 const VAIN_RELOADS_MAX: u8 = 3;
+
+/// The most votes' time between two requests for the awaited snapshot.
+const RETRY_VOTES_MAX: u32 = 20;
+
+/// The stream of a world that has been set aside.
+pub(super) struct FormerWorld {
+    pub position: Position,
+    pub playback: Playback,
+    pub caught_up: bool,
+    pub set_aside_at: Time,
+}
 
 #[derive(Default)]
 pub(super) struct Resync {
@@ -22,6 +35,12 @@ pub(super) struct Resync {
     /// The same for the last reload.
     last_awaited: Option<TurnNumber>,
     vain_reloads: u8,
+    /// How many turns had been played when the awaited snapshot was last asked for.
+    asked_at: TurnNumber,
+    /// The outvoted world, while that request is open.
+    kept: Option<Box<FormerWorld>>,
+    /// The final hash that a player has reported of a world since given up. The room keeps the first.
+    pub final_hash: Option<StateHash>,
     /// How many turns the world had played that was last given up. The seat has had its say about those.
     pub spoken_below: TurnNumber,
 }
@@ -29,6 +48,10 @@ pub(super) struct Resync {
 impl Session {
     /// Acts on what the last turn has shown.
     pub(super) fn keep_in_sync(&mut self, now: Time) {
+        // The flag's own turn may ask for the world's state, or its final hash.
+        if !self.playback.is_between_turns() {
+            return;
+        }
         // Reports that came later have shown the majority to be none.
         if let Some(turn) = self.playback.upheld.take()
             && self.resync.outvoted_at.take_if(|it| *it == turn).is_some()
@@ -43,12 +66,32 @@ impl Session {
             self.resync.awaited = self.resync.awaited.or(next);
         }
         if self.is_time_to_reload() {
-            let resync = &mut self.resync;
-            (resync.last_awaited, resync.spoken_below) = (resync.awaited, self.playback.played);
-            resync.vain_reloads += 1;
+            self.resync.asked_at = self.playback.played;
             // A later snapshot could skip a turn that holds one of our inputs.
-            self.give_up_world(now, Start::Snapshot { before: self.received_turns() });
+            let start = Start::Snapshot { before: self.received_turns() };
+            self.resync.kept = Some(self.set_world_aside(now, start).into());
+            self.reconnect(now);
         }
+    }
+
+    /// Goes back to the outvoted world if its reload is offered an old snapshot, or `None`. Returns whether it did.
+    pub(super) fn decline_if_old(&mut self, now: Time, offered: Option<TurnNumber>) -> bool {
+        let Resync { kept, awaited, .. } = &mut self.resync;
+        let Some(former) = kept.take_if(|_| offered < *awaited) else { return false };
+        (self.position, self.playback) = (former.position, former.playback);
+        self.caught_up = former.caught_up;
+        self.reconnect(now);
+        true
+    }
+
+    /// Gives up the outvoted world, if one is still kept.
+    pub(super) fn commit_to_reload(&mut self) {
+        let resync = &mut self.resync;
+        let Some(former) = resync.kept.take() else { return };
+        (resync.last_awaited, resync.spoken_below) = (resync.awaited, former.playback.played);
+        resync.vain_reloads += 1;
+        resync.forget_world();
+        self.out.trace(former.set_aside_at, || Trace::Restarted);
     }
 
     fn on_desync(&mut self, now: Time, Desync { turn, discredits_snapshot, is_outvoted }: Desync) {
@@ -65,10 +108,20 @@ impl Session {
             && playback.ending.is_none()
             && resync.vain_reloads < VAIN_RELOADS_MAX;
         let has_newer = may_reload && turn >= playback.goal && playback.snapshot_due >= Some(turn);
-        let blames_snapshot =
-            discredits_snapshot && (origin == Some(turn) || !(was_reloaded || has_newer));
-        if blames_snapshot && self.distrust_snapshot(now) {
-            return;
+        // A game that is still catching up has no world of its own yet.
+        let is_live = playback.played > playback.goal;
+        let has_had_last_word = self.seat.is_some() && playback.ending.is_some();
+        let keeps_world = is_live && (!config.resync || has_had_last_word);
+        let is_suspect = |&it: &_| it == turn || !(was_reloaded || has_newer || keeps_world);
+        if discredits_snapshot && let Some(origin) = origin.filter(is_suspect) {
+            if is_live {
+                resync.spoken_below = resync.spoken_below.max(playback.played);
+            }
+            if is_live && origin != turn {
+                self.out.notify(Notice::OutOfSync { turn });
+                self.out.notify(Notice::Resyncing);
+            }
+            return self.reject_snapshot(now, origin);
         }
         self.out.notify(Notice::OutOfSync { turn });
         if may_reload && self.resync.outvoted_at.is_none() {
@@ -79,7 +132,9 @@ impl Session {
 
     fn is_time_to_reload(&self) -> bool {
         let (Some(awaited), Some(spec)) = (self.resync.awaited, &self.spec) else { return false };
-        self.playback.played - awaited > voting_turns(spec.turn_hz) + 1
+        let (vote, since) = (voting_turns(spec.turn_hz), self.resync.asked_at.max(awaited));
+        let pause = ((since - awaited) / 2).clamp(vote, RETRY_VOTES_MAX * vote);
+        self.playback.played.saturating_sub(since) > pause + 1
             && self.playback.is_between_turns()
             && self.playback.ending.is_none()
             && self.state == SessionState::Receiving
@@ -95,6 +150,6 @@ impl Session {
 impl Resync {
     /// Notes that the world which was outvoted has gone.
     pub fn forget_world(&mut self) {
-        (self.outvoted_at, self.awaited) = (None, None);
+        (self.outvoted_at, self.awaited, self.asked_at) = (None, None, 0);
     }
 }

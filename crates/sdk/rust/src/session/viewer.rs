@@ -268,7 +268,7 @@ impl Session {
                 && !viewer.has_missed_the_end()
         };
         let Some(offer) = offer.filter(is_usable) else {
-            self.begin_from_seed();
+            self.begin_from_seed(now);
             return Some(());
         };
         if viewer.withdrawn.contains(&offer.header.claim.turn) {

@@ -2,9 +2,9 @@
 
 use crate::rig::{Rig, SEAT};
 use crate::snapshots::serve;
-use ironfield_client::{Notice, PartsError};
+use ironfield_client::{Config, Notice, PartsError};
 use ironfield_protocol::client::{Action, Aside, ServerMessage, Start};
-use ironfield_protocol::turn::{Divergence, Event};
+use ironfield_protocol::turn::{Divergence, EndReason, Event};
 use ironfield_protocol::{Seat, SeatSet, StateHash, parts};
 
 /// Spoils the world, and plays to the next hash turn. Returns that turn, the true hash and the game's own.
@@ -165,4 +165,111 @@ fn an_outnumbered_game_is_told_though_a_silent_seat_keeps_the_flag_undecided() {
     (0..30).for_each(|_| rig.turn(0, &[], &[]));
     assert!(rig.notices.contains(&Notice::OutOfSync { turn }));
     assert!(!rig.notices.contains(&Notice::Resyncing));
+}
+
+/// A player that has begun from the snapshot of turn 2, and has caught up.
+fn restored(resync: bool) -> Rig {
+    let config = Config { resync, standby: false, ..Config::default() };
+    let mut rig = Rig::configured(Some(SEAT), config);
+    (0..5).for_each(|_| _ = rig.close(&[], &[]));
+    serve_the_truth(&mut rig, 2);
+    rig.notices.clear();
+    rig
+}
+
+fn vouched_hashes(rig: &Rig, conn: usize) -> Vec<StateHash> {
+    let hash = |it| if let Action::Vouch(claim) = it { Some(claim.hash) } else { None };
+    rig.conns[conn].actions().into_iter().filter_map(hash).collect()
+}
+
+#[test]
+fn a_restored_game_with_resync_off_is_told_and_keeps_its_world_as_evidence() {
+    let mut rig = restored(false);
+    let (turn, truth, own) = go_wrong(&mut rig);
+    rig.turn(0, &[], &[flag(turn, &[truth, own, truth]), Event::SnapshotDue]);
+    assert_eq!(rig.notices, [Notice::OutOfSync { turn }]);
+    assert_eq!(vouched_hashes(&rig, 0), [rig.world.as_ref().unwrap().hash()]);
+}
+
+#[test]
+fn a_game_that_blames_its_snapshot_is_told_and_gives_no_second_hash() {
+    let mut rig = restored(true);
+    let (turn, truth, own) = go_wrong(&mut rig);
+    rig.live(0, 8);
+    rig.say(0, ServerMessage::Receipt { reports: 1 });
+    rig.turn(0, &[], &[flag(turn, &[truth, own, truth])]);
+    let rejected = Notice::SnapshotRejected { turn: 2 };
+    assert_eq!(rig.notices, [Notice::OutOfSync { turn }, Notice::Resyncing, rejected]);
+    serve_the_truth(&mut rig, 1);
+    rig.live(1, 20);
+    assert_eq!(rig.conns[1].reported_turns(), [30]);
+}
+
+#[test]
+fn a_world_is_saved_for_the_postmortem_before_its_snapshot_is_blamed() {
+    let mut rig = restored(true);
+    let (other, own) = (1.into(), rig.world_after(2).hash());
+    rig.world.as_mut().unwrap().corrupt();
+    rig.turn(0, &[], &[flag(2, &[other, own, other]), Event::SnapshotDue]);
+    let wrong = rig.world.as_ref().unwrap().hash();
+    serve_the_truth(&mut rig, 1);
+    assert_eq!(vouched_hashes(&rig, 1), [wrong]);
+}
+
+#[test]
+fn a_restored_player_that_is_outvoted_at_the_end_is_told_and_keeps_its_final_hash() {
+    let mut rig = restored(true);
+    rig.world.as_mut().unwrap().corrupt();
+    rig.turn(0, &[], &[Event::Ending { reason: EndReason::Requested }]);
+    let (truth, own) = (rig.world_after(5).hash(), rig.session.final_hash().unwrap());
+    let hashes = (0..).map(Seat).zip([truth, own, truth]).collect();
+    rig.turn(0, &[], &[Event::Ended { hashes }]);
+    assert_eq!(rig.notices, [Notice::OutOfSync { turn: 5 }, Notice::Ended]);
+    assert_eq!(rig.session.final_hash(), Some(own));
+}
+
+#[test]
+fn the_final_hash_that_a_player_has_reported_outlives_its_world() {
+    let mut rig = restored(true);
+    rig.world.as_mut().unwrap().corrupt();
+    rig.turn(0, &[], &[Event::Ending { reason: EndReason::Requested }]);
+    let reported = rig.session.final_hash().unwrap();
+    rig.say(0, ServerMessage::Withdrawn { turn: 2 });
+    serve_the_truth(&mut rig, 1);
+    assert_eq!(rig.session.final_hash(), Some(reported));
+}
+
+#[test]
+fn a_reload_that_is_offered_an_old_snapshot_or_none_plays_on_and_asks_again() {
+    let mut rig = Rig::playing(5);
+    let (turn, truth, own) = go_wrong(&mut rig);
+    rig.turn(0, &[], &[flag(turn, &[truth, own, truth]), Event::SnapshotDue]);
+    rig.notices.clear();
+    let play_until_it_asks = |rig: &mut Rig| {
+        let conn = rig.newest();
+        while rig.newest() == conn {
+            assert!(rig.log.len() < 1000, "it has given up");
+            rig.live(conn, 1);
+        }
+        assert_eq!(rig.conns[conn + 1].start(), Start::Snapshot { before: rig.log.len() as u32 });
+    };
+    for has_snapshot in [true, false, true, true, false] {
+        play_until_it_asks(&mut rig);
+        let (seq, turns) = (rig.send(b"meanwhile"), rig.log.len() as u32);
+        if has_snapshot {
+            serve_the_truth(&mut rig, 2);
+        } else {
+            rig.welcome(rig.newest());
+            rig.deliver(rig.newest(), 0);
+        }
+        assert_eq!(rig.conns[rig.newest()].start(), Start::Turn(turns));
+        rig.welcome(rig.newest());
+        assert_eq!(rig.conns[rig.newest()].input_seqs().last(), Some(&seq));
+        assert_eq!(rig.played, Vec::from_iter(0..turns));
+    }
+    play_until_it_asks(&mut rig);
+    serve_the_truth(&mut rig, 11);
+    rig.notices.retain(|it| !matches!(it, Notice::Connected { .. }));
+    assert_eq!(rig.notices, [Notice::CaughtUp]);
+    assert_eq!(rig.world, Some(rig.world_after(rig.log.len() - 1)));
 }

@@ -112,8 +112,11 @@ impl Rig {
     }
 
     pub fn seeded(seat: Option<Seat>, standby: bool, seed: u64) -> Rig {
-        let config =
-            Config { jitter_buffer: false, standby, trace: true, seed, ..Config::default() };
+        Rig::configured(seat, Config { standby, seed, ..Config::default() })
+    }
+
+    pub fn configured(seat: Option<Seat>, config: Config) -> Rig {
+        let config = Config { jitter_buffer: false, trace: true, ..config };
         let mut rig = Rig {
             session: Session::new(Time::ZERO, pass(seat), config),
             now: Time::ZERO,

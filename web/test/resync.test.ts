@@ -1,0 +1,94 @@
+// A game whose world goes wrong: what it is told, and its reload.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import type { Start } from "../sdk/src/messages.js";
+import { claimOf } from "../sdk/src/packing.js";
+import { Writer } from "../sdk/src/postcard.js";
+import { parseTurn } from "../sdk/src/turn.js";
+import { counting, framed, items, scripted } from "./support/script.js";
+
+const NEWS = ["out_of_sync", "resyncing", "snapshot_rejected", "caught_up", "ended"] as const;
+const hello = (start: Start) => framed({ kind: "hello", version: 1, ticket: "T", start })[0];
+
+/** Seat 0, which has begun from the snapshot of turn 2 and played turn 10. Its hash of that is 111, not 11. */
+function goneWrong(t: TestContext, resync = true) {
+  const scene = scripted(t, 0, { resync });
+  const { log, newest, play, runner } = scene;
+  const news = () => play(...NEWS).map((it) => it.kind);
+  const welcome = () => newest().open().welcome({ head: log.turns.length });
+  const serve = (turn: number) => {
+    const turns = BigInt(turn + 1);
+    const state = counting.save({ turns });
+    welcome()
+      .snapshot(claimOf(turn, turns, state), parseTurn(log.turns[turn]!).link, state)
+      .turns(...log.turns.slice(turn + 1));
+    return news();
+  };
+  const turn = (...parts: Uint8Array[]) => (newest().turns(log.add(...parts)), news());
+  while (log.turns.length < 5) log.add();
+  serve(2);
+  runner.world!.turns += 100n;
+  while (log.turns.length < 11) turn();
+  return { ...scene, news, welcome, serve, turn };
+}
+
+const FLAG = items.diverged(10, [111n, 11n, 11n]);
+const vouch = (turns: bigint) =>
+  framed({ kind: "vouch", claim: claimOf(11, turns, counting.save({ turns })) })[0]!;
+
+test("a restored game with `resync` off is told, and keeps its world as evidence", (t) => {
+  const { newest, turn } = goneWrong(t, false);
+  assert.deepEqual(turn(FLAG, items.snapshotDue), ["out_of_sync"]);
+  assert.ok(newest().heard().includes(vouch(112n)));
+});
+
+test("a game that blames its snapshot is told", (t) => {
+  assert.deepEqual(goneWrong(t).turn(FLAG), ["out_of_sync", "resyncing", "snapshot_rejected"]);
+});
+
+test("a world is saved before its snapshot is blamed, and the next gives no second word", (t) => {
+  const { newest, serve, turn } = goneWrong(t);
+  turn(items.diverged(2, [3n, 9n, 9n]), items.snapshotDue);
+  serve(1);
+  const heard = newest().heard();
+  assert.deepEqual([heard.includes(vouch(112n)), heard.includes(vouch(12n))], [true, false]);
+});
+
+test("a restored player that is outvoted at the end is told, and keeps its final hash", (t) => {
+  const { client, turn } = goneWrong(t);
+  turn(items.ending);
+  const ended = new Writer().u32(1).u32(11).u32(3);
+  [112n, 12n, 12n].forEach((hash, seat) => ended.u8(seat).hash(hash));
+  assert.deepEqual([turn(ended.finish()), client.finalHash], [["out_of_sync", "ended"], 112n]);
+});
+
+test("the final hash that a player has reported outlives its world", (t) => {
+  const { client, newest, news, serve, turn } = goneWrong(t);
+  turn(items.ending);
+  newest().say(new Writer().u32(10).u32(2));
+  assert.deepEqual(
+    [[...serve(1), ...news()], client.finalHash],
+    [["snapshot_rejected", "caught_up"], 112n],
+  );
+});
+
+test("a reload that is offered an old snapshot, or none, plays on and asks again", (t) => {
+  const { log, newest, news, runner, serve, turn, welcome } = goneWrong(t);
+  assert.deepEqual(turn(FLAG, items.snapshotDue), ["out_of_sync", "resyncing"]);
+  const playUntilItAsks = () => {
+    for (const edge = newest(); edge === newest(); assert.deepEqual(turn(), [])) {
+      assert.ok(log.turns.length < 1000, "it has given up");
+    }
+  };
+  for (const hasSnapshot of [true, false, true, true, false]) {
+    playUntilItAsks();
+    if (!hasSnapshot) welcome().turns(...log.turns);
+    assert.deepEqual(hasSnapshot ? serve(2) : news(), []);
+    assert.equal(welcome().heard()[0], hello({ kind: "turn", turn: log.turns.length }));
+    assert.deepEqual(runner.world, { turns: BigInt(log.turns.length + 100) });
+  }
+  playUntilItAsks();
+  assert.deepEqual(serve(11), ["caught_up"]);
+  assert.deepEqual(runner.world, { turns: BigInt(log.turns.length) });
+});
