@@ -47,8 +47,31 @@ pub struct EdgeAddress {
 }
 
 impl EdgeAddress {
+    /// How many transports there are.
+    pub const TRANSPORTS: usize = 4;
+
     /// Whether the node listens for clients at all. A host need not.
     pub fn takes_clients(&self) -> bool {
-        [&self.tcp, &self.tls, &self.websocket, &self.udp].iter().any(|address| address.is_some())
+        self.transports().contains(&true)
+    }
+
+    /// Whether it offers TCP, TLS, WebSocket and UDP.
+    pub fn transports(&self) -> [bool; Self::TRANSPORTS] {
+        [&self.tcp, &self.tls, &self.websocket, &self.udp].map(Option::is_some)
+    }
+
+    /// A filter that shortens a list of edges, and leaves no client without one. It passes the first `max`, and
+    /// the first `max` of each transport.
+    pub fn first_of_each_transport(max: usize) -> impl FnMut(&EdgeAddress) -> bool {
+        let (mut seen, mut counts) = (0, [0; Self::TRANSPORTS]);
+        move |edge| {
+            seen += 1;
+            let mut passes = seen <= max;
+            for (count, is_offered) in counts.iter_mut().zip(edge.transports()) {
+                *count += usize::from(is_offered);
+                passes |= is_offered && *count <= max;
+            }
+            passes
+        }
     }
 }

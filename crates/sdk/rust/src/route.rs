@@ -64,6 +64,7 @@ const RESTART_GRACE: Duration = ms(30_000);
 /// outage.
 const ABANDONED_HELLO_LIFE: Duration = ms(600_000);
 const ABANDONED_HELLOS_MAX: u8 = 8;
+/// How many edges of each transport are remembered. A session does not know which one its owner dials.
 pub(crate) const EDGES_MAX: usize = 16;
 /// How much longer a client may stay with a silent edge while its standby is pushing turns. That
 /// machine's whole crowd would otherwise move in one period, and delay everybody else.
@@ -241,7 +242,8 @@ impl Route {
             backoff: BACKOFF_MIN,
             rejected: false,
         };
-        self.edges = edges.into_iter().take(EDGES_MAX).map(fresh).collect();
+        edges.retain(EdgeAddress::first_of_each_transport(EDGES_MAX));
+        self.edges = edges.into_iter().map(fresh).collect();
         (self.next_edge, self.first_rejection) = (0, None);
     }
 

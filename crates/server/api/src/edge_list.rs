@@ -10,7 +10,7 @@ mod tests;
 use ironfield_protocol::{EdgeAddress, EdgeOrder, NodeId, keep_neighbours_apart};
 use ironfield_server_membership::Member;
 
-/// A client gives up long before it has tried this many.
+/// A client gives up long before it has tried this many of its transport.
 const EDGES_MAX: usize = 48;
 
 /// How much an edge is preferred. The first is the best.
@@ -30,7 +30,8 @@ enum Preference {
 /// preferred come in `order`, so that the clients of a dead machine spread over the cell.
 pub fn edges(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -> Vec<EdgeAddress> {
     let mut preferred = by_preference(members, leader, order);
-    preferred.truncate(EDGES_MAX);
+    let mut is_listed = EdgeAddress::first_of_each_transport(EDGES_MAX);
+    preferred.retain(|member| is_listed(&member.info.edge));
     // The serving edges alternate by themselves, since a client will skip the others.
     let not_serving = preferred.split_off(preferred.partition_point(|it| it.status.serving));
     let mut list = Vec::new();

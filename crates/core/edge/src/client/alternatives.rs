@@ -19,13 +19,13 @@ use std::time::Duration;
 const GONE_AFTER: Duration = Duration::from_secs(60);
 
 /// Clients are told only once this many other edges serve, so that one is left whichever node fails.
-/// An edge that is back at another address is reason enough by itself.
+/// A lone edge will do if they may not know its address.
 const SERVING_MIN: usize = 2;
 
 /// How many clients are asked to move in each sweep, which makes 200 a second.
 pub const MOVES_PER_SWEEP: usize = 10;
 
-/// The most edges that a `Move` lists. The SDKs keep no more.
+/// The most edges of each transport that a `Move` lists. The SDKs keep no more.
 const LISTED_MAX: usize = 16;
 
 /// Another node of the cell that takes clients.
@@ -46,6 +46,9 @@ pub struct Alternatives {
     addresses: BTreeMap<NodeId, EdgeAddress>,
     /// The addresses that have gone out of use since clients were last told.
     gone: BTreeMap<NodeId, EdgeAddress>,
+    /// The addresses that served when clients were last told. Until then, those of the hosts before any edge had gone.
+    known: Vec<EdgeAddress>,
+    has_told: bool,
     /// The other edges that serve. The list is rotated for each client, which spreads them.
     serving: Vec<OtherEdge>,
     /// The clients that have yet to be told, each with the serial number of its claim.
@@ -64,20 +67,17 @@ impl Alternatives {
         self.serving.iter().any(|edge| edge.address.node == node)
     }
 
-    /// Whether the clients of some transport may know too few addresses that still work.
-    fn are_clients_out_of_date(&self) -> bool {
-        let has_moved = self.gone.keys().any(|&node| self.serves(node));
-        let is_depleted = |offers: fn(&EdgeAddress) -> bool| {
-            let serving = self.serving.iter().filter(|edge| offers(&edge.address)).count();
-            let gone = self.gone.values().filter(|address| offers(address)).count();
-            serving >= if has_moved { 1 } else { SERVING_MIN }
-                && gone >= (serving.min(LISTED_MAX) / 3).max(1)
-        };
-        is_depleted(|_| true)
-            || is_depleted(|it| it.tcp.is_some())
-            || is_depleted(|it| it.tls.is_some())
-            || is_depleted(|it| it.websocket.is_some())
-            || is_depleted(|it| it.udp.is_some())
+    /// Whether the clients of this transport may know too few addresses that still work.
+    fn are_clients_out_of_date(&self, transport: usize) -> bool {
+        let offers = |address: &&EdgeAddress| address.transports()[transport];
+        let serving = Vec::from_iter(self.serving.iter().map(|edge| &edge.address).filter(offers));
+        let gone = self.gone.values().filter(offers).count();
+        let is_depleted = gone >= (serving.len().min(LISTED_MAX) / 3).max(1);
+        let were_told_too_few =
+            self.has_told && self.known.iter().filter(offers).count() < SERVING_MIN;
+        let has_stranger = || serving.iter().any(|address| !self.known.contains(address));
+        (is_depleted && serving.len() >= SERVING_MIN)
+            || ((is_depleted || were_told_too_few) && has_stranger())
     }
 }
 
@@ -104,8 +104,14 @@ impl Edge {
         it.members.clone_from(&edges);
         edges.retain(|edge| edge.is_serving);
         it.serving = edges;
-        if it.are_clients_out_of_date() {
+        if !it.has_told && it.gone.is_empty() {
+            let hosts = it.serving.iter().filter(|edge| !edge.is_gateway);
+            it.known = hosts.map(|edge| edge.address.clone()).collect();
+        }
+        if (0..EdgeAddress::TRANSPORTS).any(|transport| it.are_clients_out_of_date(transport)) {
             it.gone.clear();
+            it.known = it.serving.iter().map(|edge| edge.address.clone()).collect();
+            it.has_told = true;
             let span = self.conns.span();
             let serial = |id| Some((id, self.conns.client(id)?.claim.serial));
             it.untold = (0..span).map(ConnId).filter_map(serial).collect();
@@ -144,6 +150,7 @@ pub fn move_to(edges: &[OtherEdge], first: usize) -> ServerMessage<'static> {
     let mut best: Vec<_> = rest.iter().chain(before).collect();
     // As in a pass, gateways come first.
     best.sort_by_key(|edge| !edge.is_gateway);
-    let edges = best.iter().take(LISTED_MAX).map(|it| it.address.clone()).collect();
+    let mut is_listed = EdgeAddress::first_of_each_transport(LISTED_MAX);
+    let edges = best.iter().map(|it| &it.address).filter(|it| is_listed(it)).cloned().collect();
     ServerMessage::Move { edges }
 }

@@ -445,7 +445,11 @@ fn clients_are_told_of_new_edges_at_a_measured_pace_once_few_that_they_know_are_
     let mut rig = Rig::new();
     let list = |rig: &mut Rig, members: &[u32], down: &[u32], seconds| {
         let edge = |node: &u32| OtherEdge {
-            address: EdgeAddress { node: NodeId(*node), ..EdgeAddress::default() },
+            address: EdgeAddress {
+                node: NodeId(*node),
+                tcp: Some(node.to_string()),
+                ..EdgeAddress::default()
+            },
             is_serving: !down.contains(node),
             is_gateway: *node == 6,
         };
@@ -510,6 +514,55 @@ fn clients_are_told_of_an_edge_that_is_back_at_another_address() {
         (0..3).for_each(|_| list(&mut rig, "new", true));
         assert_eq!(told(&rig), ["new"]);
     }
+}
+
+/// A gateway that is stopped leaves the cell, so it returns as a stranger.
+#[test]
+fn clients_are_told_once_of_each_gateway_that_takes_the_place_of_their_only_other() {
+    for (hosts, id_step) in [(0, 0), (3, 0), (0, 2), (3, 2)] {
+        let mut rig = Rig::new();
+        let client = rig.spectator(Start::Turn(0));
+        let address = |node| EdgeAddress { node: NodeId(node), ..EdgeAddress::default() };
+        let edge = |address, is_gateway| OtherEdge { address, is_serving: true, is_gateway };
+        for (round, tcp) in (0..).zip(["a", "b", "b", "c", "a"]) {
+            let node = 22 + id_step * [0, 1, 1, 2, 3][round];
+            let gateway = edge(EdgeAddress { tcp: Some(tcp.into()), ..address(node) }, true);
+            for is_member in [true, true, true, false, false] {
+                let host =
+                    |it| edge(EdgeAddress { udp: Some("host".into()), ..address(it) }, false);
+                let edges = (1..=hosts).map(host).chain(is_member.then(|| gateway.clone()));
+                rig.edge.set_other_edges(rig.now, edges.collect());
+                rig.play(10);
+            }
+        }
+        let told = rig.clients[client].pick(|message| match message {
+            ServerMessage::Move { edges } => Some(edges[0].tcp.clone().unwrap_or_default()),
+            _ => None,
+        });
+        assert_eq!(told, ["b", "c", "a"], "{hosts} hosts, ids {id_step} apart");
+    }
+}
+
+#[test]
+fn a_move_lists_edges_of_every_transport_however_many_gateways_lack_one() {
+    let mut rig = Rig::new();
+    let client = rig.spectator(Start::Turn(0));
+    let edge = |node| {
+        let (tcp, udp) = ((node > 20).then(String::new), (node < 20).then(String::new));
+        let address = EdgeAddress { node: NodeId(node), tcp, udp, ..EdgeAddress::default() };
+        OtherEdge { address, is_serving: true, is_gateway: node > 20 }
+    };
+    for hosts in [2..=3, 4..=5] {
+        rig.edge.set_other_edges(rig.now, hosts.chain(21..=40).map(edge).collect());
+        rig.play(10);
+    }
+    let told = rig.clients[client].pick(|message| match message {
+        ServerMessage::Move { edges } => {
+            Some((edges.len(), edges.iter().filter(|it| it.udp.is_some()).count()))
+        }
+        _ => None,
+    });
+    assert_eq!(told, [(18, 2)]);
 }
 
 #[test]

@@ -2,7 +2,7 @@ use crate::rig::{Rig, SEAT, SILENCE_MS, edge, pass};
 use ironfield_client::{Failure, Notice, Trace};
 use ironfield_protocol::client::{Action, ClientMessage, CloseReason, ServerMessage, Start};
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{NodeId, Pass};
+use ironfield_protocol::{EdgeAddress, NodeId, Pass};
 
 #[test]
 fn a_silent_edge_is_replaced_and_all_that_was_unsaved_is_sent_again() {
@@ -366,4 +366,15 @@ fn a_vote_to_pause_that_was_made_in_a_pause_is_not_sent_again_after_it() {
     rig.hang_up(0);
     rig.welcome(1);
     assert!(!rig.conns[1].actions().contains(&Action::WantPause(true)));
+}
+
+#[test]
+fn an_edge_is_tried_however_many_before_it_lack_its_transport() {
+    let mut rig = Rig::new(Some(SEAT));
+    let gateway = |node| EdgeAddress { websocket: Some(String::new()), ..edge(node) };
+    let host = EdgeAddress { tls: Some(String::new()), ..edge(4) };
+    let edges = (21..=40).map(gateway).chain([host]).collect();
+    rig.session.renew(rig.now, Pass { edges, ..pass(Some(SEAT)) }).unwrap();
+    (0..21).for_each(|_| rig.hang_up(rig.newest()));
+    assert!(rig.conns.iter().any(|conn| conn.node == 4));
 }

@@ -87,3 +87,11 @@ fn a_standby_is_in_another_zone_and_the_rest_of_the_first_zone_comes_late() {
         }
     }
 }
+
+#[test]
+fn a_pass_lists_an_edge_of_every_transport_however_many_gateways_lack_one() {
+    let mut members = Vec::from_iter((9..70).map(|id| member(id, &id.to_string())));
+    members[0].info.edge.udp = Some(String::new());
+    let list = edges(&members, None, of_match(0));
+    assert_eq!((list.len(), list.iter().filter(|it| it.udp.is_some()).count()), (49, 1));
+}
