@@ -1,6 +1,6 @@
 # An outage of the archive lost a desync's evidence
 
-**State:** fixed, unless the host stops too. **Found by:** an independent test of the archive.
+**State:** fixed. **Found by:** an independent test of the archive.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ The host keeps trying for a day, whoever leads the match by then, and at once wh
 
 A first fix left the retries with the sequencer, which still lost two matches of six. It apparently stopped once the vote on the state was forgotten, and any handover drops its evidence too.
 
-The evidence is still only in one host's memory. If that host stops once the match has ended, no player is left to ask. A cure would have to replicate states of up to 64 MiB, and has not been built.
+That still left it in one host's memory, and no player is left to ask once the match has ended. So evidence that the archive refuses, or has not taken in half a second, is set aside in the data directories of that host and of one on another machine. Both offer it to the archive until it is stored, after a restart too. The log was no place for it, since a state has up to 64 MiB.
 
 ## Test
 
@@ -24,4 +24,4 @@ The evidence is still only in one host's memory. If that host stops once the mat
 
 ## Cost
 
-Such a match stays on its replicas a little longer. In an outage a host holds up to 256 MiB of evidence, and one state more.
+Such a match stays on its replicas a little longer. In an outage a host holds up to 256 MiB of evidence, and one state more, in memory and on two disks. A disk that is near its reserve takes none. The second copy needs format 3, for the transfer `archive-keep-aside`.

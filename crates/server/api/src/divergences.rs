@@ -12,15 +12,26 @@ use ironfield_protocol::api::{DivergenceReport, Postmortem, Side, SideReport, Si
 use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{MatchId, StateHash, TurnNumber};
-use ironfield_server_archive::{Attachment, Blob, Lookup, streaming};
+use ironfield_server_archive::{Attached, Attachment, Blob, Lookup, streaming};
 use ironfield_server_host::EvidenceJob;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::pin::pin;
+use std::time::Duration;
+use tokio::sync::Semaphore;
+
+/// For how long evidence may be only in this host's memory, while the archive is slow to take it.
+const SET_ASIDE_AFTER: Duration = Duration::from_millis(500);
 
 impl Node {
-    pub(crate) async fn store_evidence(&self, job: &EvidenceJob) -> anyhow::Result<()> {
+    /// Archives a piece of evidence, in one of these `slots`. It is set aside if that is slow, or fails.
+    pub(crate) async fn store_evidence(
+        &self,
+        job: &EvidenceJob,
+        slots: &Semaphore,
+    ) -> anyhow::Result<()> {
         let EvidenceTask { room, id: EvidenceId { turn, side, .. }, .. } = job.task;
-        let archive = &self.host()?.archive;
+        let (archive, mut files) = (&self.host()?.archive, Vec::new());
         let (name, json) = match *job.evidence {
             Evidence::Parts(ref parts) => {
                 (Attachment::Parts(turn, side), serde_json::to_vec(parts)?)
@@ -28,12 +39,31 @@ impl Node {
             Evidence::State(stored, seats) => {
                 let SnapshotClaim { hash, digest, len, .. } = stored.header.claim;
                 // The bytes go first, so that a state which is listed can be downloaded.
-                archive.attach(self, room, Attachment::state(digest), job.packed.clone()).await?;
+                let (name, packed) = (Attachment::state(digest), job.packed.clone());
+                files.push(Attached::new(self, room, name, packed).await?);
                 let state = SideState { seats, hash, digest, len };
                 (Attachment::Claim(turn, side), serde_json::to_vec(&state)?)
             }
         };
-        archive.attach(self, room, name, json.into()).await
+        files.push(Attached::new(self, room, name, json.into()).await?);
+        let mut attaching = pin!(async {
+            let _slot = slots.acquire().await?;
+            archive.attach_in_order(&files).await
+        });
+        let set_aside = async {
+            if let Err(error) = archive.set_aside(self, &files).await {
+                let error = format!("{error:#}");
+                tracing::warn!(id = %room, error, "cannot set a divergence's evidence aside");
+            }
+        };
+        match tokio::time::timeout(SET_ASIDE_AFTER, &mut attaching).await {
+            Ok(Ok(())) => Ok(()),
+            Ok(failure) => {
+                set_aside.await;
+                failure
+            }
+            Err(_) => tokio::join!(attaching, set_aside).0,
+        }
     }
 
     pub(crate) async fn divergence(

@@ -10,6 +10,8 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ironfield_core_archive::{Keeper, missing_copies};
 use ironfield_protocol::{NodeId, frame};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 /// How many copies are sent at once. Copying a small object mostly waits for a sync, so one at a
@@ -48,20 +50,27 @@ impl Archive {
         Ok(false)
     }
 
-    /// Succeeds once each object that this host had in the partition is on enough machines and zones.
+    /// Puts each object that this host has in the partition on enough machines and zones, and returns whether it
+    /// could. A host that fails to take a copy joins the `failures`. Those get no more, and hold up no other.
     pub(crate) async fn restore_copies(
         &self,
         cell: &impl Cell,
         keepers: &[Keeper],
         partition: Partition,
-    ) -> Result<()> {
+        failures: &mut BTreeMap<NodeId, anyhow::Error>,
+    ) -> Result<bool> {
         let mut missing = self.missing_copies(cell, keepers, partition).await?;
         fastrand::shuffle(&mut missing);
-        // The first failure ends the attempt.
-        missing.sort_by_cached_key(|&(_, host)| self.monitor.is_full(host));
+        missing.sort_by_key(|&(_, host)| host);
         let pacer = Pacer::default();
-        let copies = stream::iter(missing).map(|missing| self.copy(cell, missing, &pacer));
-        copies.buffer_unordered(COPIES_AT_ONCE).try_collect().await
+        for of_host in missing.chunk_by(|one, next| one.1 == next.1) {
+            let Entry::Vacant(failure) = failures.entry(of_host[0].1) else { continue };
+            let copies = stream::iter(of_host.to_vec()).map(|it| self.copy(cell, it, &pacer));
+            if let Err(error) = copies.buffer_unordered(COPIES_AT_ONCE).try_collect::<()>().await {
+                failure.insert(error);
+            }
+        }
+        Ok(missing.iter().all(|(_, host)| !failures.contains_key(host)))
     }
 
     async fn missing_copies(
@@ -111,10 +120,14 @@ impl Archive {
         Ok(())
     }
 
-    /// The folder may share its disk with the data directory, so repair stays well clear of the reserve.
+    /// The free space that further copies leave. They may share the data directory's disk, so that is well over its reserve.
+    pub(crate) fn kept_free_by_copies(&self) -> u64 {
+        self.store.reserve_bytes / 2 * 3
+    }
+
     pub(crate) async fn ensure_room(&self, bytes: u64) -> Result<()> {
         let free = self.store.in_folder(|folder| folder.free_bytes()).await?;
-        let kept = self.store.reserve_bytes / 2 * 3;
+        let kept = self.kept_free_by_copies();
         anyhow::ensure!(free >= kept + bytes, "its disk has no room for more copies");
         Ok(())
     }

@@ -27,6 +27,27 @@ const ENCLOSURE: &[u8] = br#""attachments":"#;
 
 pub type Attachments = BTreeMap<Attachment, Bytes>;
 
+/// An attachment as an object of its own.
+pub struct Attached {
+    pub(crate) name: Name,
+    pub(crate) file: Blob,
+}
+
+impl Attached {
+    /// Fails until the cell uses format 2.
+    pub async fn new(
+        cell: &impl Cell,
+        id: MatchId,
+        attachment: Attachment,
+        bytes: Bytes,
+    ) -> Result<Attached> {
+        let needs = Needs::met_by(cell.format()).context("the cell has yet to be upgraded")?;
+        let write =
+            move || Ok(checksum::with_trailer([&opening(id, attachment), &bytes[..]].concat()));
+        Ok(Attached { name: Name::Attachment(needs, id, attachment), file: blocking(write).await? })
+    }
+}
+
 impl Archive {
     /// Stores an attachment as an object of its own, at any time in a match's life. It succeeds once losing any one
     /// machine cannot lose that, and fails until the cell uses format 2.
@@ -37,10 +58,15 @@ impl Archive {
         attachment: Attachment,
         bytes: Bytes,
     ) -> Result<()> {
-        let needs = Needs::met_by(cell.format()).context("the cell has yet to be upgraded")?;
-        let write =
-            move || Ok(checksum::with_trailer([&opening(id, attachment), &bytes[..]].concat()));
-        self.ingest_one(Name::Attachment(needs, id, attachment), blocking(write).await?).await
+        self.attach_in_order(&[Attached::new(cell, id, attachment, bytes).await?]).await
+    }
+
+    /// The same for several, of which each is safe before the next is written.
+    pub async fn attach_in_order(&self, files: &[Attached]) -> Result<()> {
+        for Attached { name, file } in files {
+            self.ingest_one(*name, file.clone()).await?;
+        }
+        Ok(())
     }
 
     /// Finds an attachment of a match of this cell, in whichever way it was stored. Most never exist, so it does

@@ -125,6 +125,14 @@ pub trait Cell: Sync {
         archived_unix_s: u64,
     ) -> impl Future<Output = Result<()>> + Send;
 
+    /// [`Archive::keep_aside`](crate::Archive::keep_aside).
+    fn keep_aside(
+        &self,
+        host: NodeId,
+        name: Name,
+        file: Blob,
+    ) -> impl Future<Output = Result<()>> + Send;
+
     /// [`Archive::take_repair`](crate::Archive::take_repair).
     fn repair(
         &self,

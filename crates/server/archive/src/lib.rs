@@ -16,7 +16,7 @@
 //! An object is written once: only a damaged copy is ever replaced. `matches` makes a match that is
 //! offered twice agree with what is stored, and `cut_offs` ranks the prefixes of one that was cut off.
 //!
-//! `index` finds matches by player, label and date.
+//! `index` finds matches by player, label and date. `set_aside` keeps attachments through an outage.
 //!
 //! Hosts may also share one folder. They then find that every copy is already there.
 //! This crate opens no socket to its peers: the process supplies them as a [`Cell`].
@@ -48,12 +48,13 @@ mod page;
 mod read_back;
 mod saves;
 mod scrub;
+mod set_aside;
 mod stamp;
 mod store;
 pub mod streaming;
 mod watchdog;
 
-pub use attachments::Attachments;
+pub use attachments::{Attached, Attachments};
 pub use bookmarks::Bookmark;
 pub use cell::Cell;
 pub use checksum::{Checksum, read_json};
@@ -90,12 +91,14 @@ pub struct Archive {
     monitor: monitor::Monitor,
     clock: expiry::CellClock,
     obstacle: read_back::Obstacle,
+    set_aside: set_aside::SetAside,
 }
 
 impl Archive {
     /// `retention` is how long this host would keep replays. `None` is for ever.
     pub fn new(mut store: Store, home: Home, retention: Option<Duration>) -> Archive {
         store.settle_in(&home);
+        let set_aside = set_aside::SetAside::new(&home);
         let identity = identity::Identity::new(&store, home, retention);
         let (index, gaps, bookmarks, ingest, monitor, clock, obstacle) = Default::default();
         let feed = heads::Knowledge::new(identity.moves());
@@ -112,6 +115,7 @@ impl Archive {
             monitor,
             clock,
             obstacle,
+            set_aside,
         }
     }
 
@@ -142,6 +146,7 @@ impl Archive {
             self.keep_scrubbing(cell),
             self.keep_reading_back(cell),
             self.keep_expiring(cell),
+            self.keep_offering_what_is_set_aside(),
         );
     }
 }

@@ -353,6 +353,16 @@ impl Archive {
         })
     }
 
+    /// Likewise, if its folder is nearly full. That does not matter in a host which is handing its copies over.
+    pub fn problem_with_room(&self, cell: &impl Cell) -> Option<String> {
+        let stays = || cell.keepers().iter().any(|it| it.id == cell.me() && !it.is_leaving);
+        let is_full = self.monitor.state().is_full;
+        (is_full && stays()).then(|| {
+            let mib = self.kept_free_by_copies() >> 20;
+            format!("has under {mib} MiB free for its archive folder. Make room on that disk")
+        })
+    }
+
     pub fn answer_probe(&self, probe: Probe) -> ProbeAnswer {
         let may_vouch = self.may_vouch_for(probe.from);
         let lacks_folder = self.store.is_folder() && self.identity.lacks_folder_of(probe.from);
@@ -523,14 +533,18 @@ impl Archive {
         // object.
         let (mut partitions, keepers) = (Vec::from_iter(partitions), keepers_in(&view));
         fastrand::shuffle(&mut partitions);
+        let mut failures = BTreeMap::new();
         for partition in partitions {
             let noted = self.monitor.state().short.get(&partition).copied();
-            self.restore_copies(cell, &keepers, partition).await?;
+            let is_whole = self.restore_copies(cell, &keepers, partition, &mut failures).await?;
             // An object that was stored short of a copy meanwhile may have been missed.
             let mut state = self.monitor.state();
-            if state.short.get(&partition).copied() == noted {
+            if is_whole && state.short.get(&partition).copied() == noted {
                 state.short.remove(&partition);
             }
+        }
+        if let Some((_, failure)) = failures.pop_first() {
+            return Err(failure);
         }
         if self.store.is_confirmed() && !self.store.is_in_place().await? {
             // It may be another folder that was checked.

@@ -1,7 +1,7 @@
 //! The evidence of divergences that is on its way to the archive.
 //!
 //! It has no other copy, and its players may be gone. So the host that was given it keeps trying, whoever leads
-//! its match by then.
+//! its match by then. The server also sets it aside on disk, in case this host stops.
 
 use crate::interface::{EvidenceTask, Job};
 use crate::outbox::Outbox;

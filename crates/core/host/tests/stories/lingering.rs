@@ -147,13 +147,3 @@ fn the_evidence_of_an_ended_match_outlasts_a_handover_in_an_outage_of_the_archiv
     cell.idle_s(12);
     assert_eq!(cell.evidence.len(), 2);
 }
-
-#[test]
-#[should_panic(expected = "the evidence was lost with its leader")]
-fn the_evidence_of_an_ended_match_outlasts_its_leader_in_an_outage_of_the_archive() {
-    let (mut cell, leader) = ended_with_evidence_in_hand();
-    cell.restart(leader);
-    cell.archive_is_down = false;
-    cell.idle_s(60);
-    assert!(cell.evidence.len() == 2, "the evidence was lost with its leader");
-}

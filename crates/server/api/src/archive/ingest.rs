@@ -13,6 +13,8 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc};
 
 const JOBS_AT_ONCE: usize = 16;
+/// More are taken from the queue than that, so that evidence does not wait in it behind a silent archive.
+const JOBS_TAKEN_MAX: usize = 4096;
 
 const SCAN_GAP: Duration = Duration::from_secs(1);
 
@@ -29,17 +31,23 @@ impl Node {
     }
 
     pub(crate) async fn keep_archiving(self: Arc<Node>, mut jobs: mpsc::Receiver<ArchiveJob>) {
-        let slots = Arc::new(Semaphore::new(JOBS_AT_ONCE));
-        while let (Ok(slot), Some(job)) = (slots.clone().acquire_owned().await, jobs.recv().await) {
+        let [taken, slots] = [JOBS_TAKEN_MAX, JOBS_AT_ONCE].map(Semaphore::new).map(Arc::new);
+        while let (Ok(place), Some(job)) = (taken.clone().acquire_owned().await, jobs.recv().await)
+        {
+            let slots = slots.clone();
             self.spawn(async move |node| {
-                node.archive(job).await;
-                drop(slot);
+                node.archive(job, &slots).await;
+                drop(place);
             });
         }
     }
 
-    async fn archive(&self, job: ArchiveJob) {
+    async fn archive(&self, job: ArchiveJob, slots: &Semaphore) {
         let Some(Host { archive, .. }) = &self.host else { return };
+        let _slot = match job {
+            ArchiveJob::Evidence(_) => None,
+            _ => slots.acquire().await.ok(),
+        };
         match job {
             ArchiveJob::Store { status, replay, receipt } => {
                 let id = status.id;
@@ -64,7 +72,7 @@ impl Node {
                     }
                 }
             }
-            ArchiveJob::Evidence(mut job) => match self.store_evidence(&job).await {
+            ArchiveJob::Evidence(mut job) => match self.store_evidence(&job, slots).await {
                 Ok(()) => job.is_stored = true,
                 Err(error) => {
                     let id = job.task.room;

@@ -159,6 +159,11 @@ impl Cell for Node {
         Ok(())
     }
 
+    async fn keep_aside(&self, host: NodeId, name: Name, file: Blob) -> anyhow::Result<()> {
+        self.transfer(&self.keeper(host)?, KeepAside(name), Some(file)).await?;
+        Ok(())
+    }
+
     async fn repair(
         &self,
         host: NodeId,
@@ -330,6 +335,20 @@ impl Transfer for Put {
             false => archive.take(name, blob, archived_unix_s).await,
         };
         stored.map_err(failed)?;
+        Ok(None)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct KeepAside(Name);
+
+impl Transfer for KeepAside {
+    const NAME: &str = "archive-keep-aside";
+    const SINCE: Format = Format(3);
+
+    async fn handle(self, node: &Node, file: Option<Blob>) -> Result<Option<Blob>> {
+        let file = file.ok_or_else(|| Error::bad_request("there is nothing to keep"))?;
+        node.host()?.archive.keep_aside(self.0, file).await.map_err(failed)?;
         Ok(None)
     }
 }

@@ -181,6 +181,7 @@ fn rpcs() -> Vec<Route> {
         route::<search::SearchStore>(),
         transfer::<peers::Get>(),
         transfer::<peers::Put>(),
+        transfer::<peers::KeepAside>(),
         transfer::<replays::Assemble>(),
         transfer::<replays::Download>(),
         transfer::<saves::AssembleSoFar>(),

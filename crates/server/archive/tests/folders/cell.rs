@@ -306,6 +306,10 @@ impl ironfield_server_archive::Cell for Host<'_> {
         Ok(self.reach(host)?.store().get(name).await?.found())
     }
 
+    async fn keep_aside(&self, host: NodeId, name: Name, file: Blob) -> Result<()> {
+        self.reach(host)?.keep_aside(name, file).await
+    }
+
     async fn repair(&self, host: NodeId, name: Name, blob: Blob, date: u64) -> Result<()> {
         self.reach(host)?.take_repair(name, blob, date).await
     }

@@ -1,15 +1,17 @@
 //! The postmortem of a divergence, and the reload that follows it, on real processes.
 
-use crate::archive::HASTY;
+use crate::archive::{HASTY, plan_s3, start_s3};
 use crate::lab::{Lab, until};
 use crate::openapi::Api;
 use crate::player::sit;
 use crate::saves::post;
 use ironfield_client::{Notice, Options};
 use ironfield_demo_game::{World, setup};
-use ironfield_protocol::api::{DivergenceReport, ProblemCode};
+use ironfield_loadtest::cluster::disk;
+use ironfield_protocol::api::{DivergenceReport, MatchStatus, ProblemCode};
 use ironfield_protocol::{Agreement, MatchId};
 use serde_json::json;
+use std::collections::BTreeMap;
 
 /// Waits for both sides' parts and states, and checks that they show the corruption of turn 0.
 fn check_postmortem(api: &Api, id: MatchId) {
@@ -59,5 +61,43 @@ fn a_desyncs_evidence_outlasts_its_leader_and_its_match_and_only_an_outvoted_sea
         get("0/states/0123456789abcdef").assert_refused(404, ProblemCode::NotFound, "no state");
         get("-1").assert_refused(400, ProblemCode::BadRequest, "turn");
         get("0/states/1").assert_refused(400, ProblemCode::BadRequest, "hash");
+    }
+}
+
+#[test]
+fn the_evidence_of_an_ended_match_outlasts_its_leader_in_an_outage_of_the_archive() {
+    for is_silent in [false, true] {
+        let mut lab = Lab::new(false);
+        let address = plan_s3(&mut lab);
+        let mut s3 = start_s3(&lab, address);
+        let mut lab = lab.with_cell(&format!("{HASTY} --archive s3://bucket"));
+        match is_silent {
+            true => s3.signal(libc::SIGSTOP),
+            false => (1..=3).for_each(|host| lab.switch(host, "archive_down on")),
+        }
+        let spec = json!({ "seats": 2, "turn_hz": 50, "setup": setup(1_500_000) });
+        let created = lab.api(1).create("duel", json!({ "spec": spec }));
+        let (id, players) = (created.status.id, created.passes.iter().zip([true, false]));
+        let play = |(pass, is_sound)| std::thread::spawn(sit(pass, Options::default(), is_sound));
+        let players = Vec::from_iter(players.map(play));
+        let folders = [1, 2, 3].map(|host| lab.path(&format!("data-{host}/unarchived/replays")));
+        let waiting = || folders.iter().flat_map(|it| disk::files(it));
+        until("two hosts have both sides' parts, claims and states", || {
+            let mut copies = BTreeMap::<_, u32>::new();
+            waiting()
+                .for_each(|it| *copies.entry(it.file_name().unwrap().to_owned()).or_default() += 1);
+            (copies.values().filter(|&&it| it >= 2).count() == 6).then_some(())
+        });
+        let ended: MatchStatus = post(&lab.api(1), id, "end", None, json!({})).json();
+        players.into_iter().for_each(|player| drop(player.join().unwrap()));
+
+        let leader = ended.leader.unwrap().0;
+        (1..=3).for_each(|host| lab.kill(host));
+        std::fs::remove_dir_all(lab.path(&format!("data-{leader}"))).unwrap();
+        s3.signal(libc::SIGCONT);
+        (1..=3).for_each(|host| lab.start(host));
+        lab.await_members(leader, 3);
+        check_postmortem(&lab.api(leader), id);
+        until("nothing waits any more", || waiting().next().is_none().then_some(()));
     }
 }

@@ -181,3 +181,12 @@ fn repair_takes_none_of_the_room_that_a_host_keeps_for_its_matches() {
         cell.problems.iter().any(|it| it.contains("no room")).then_some(())
     });
 }
+
+#[test]
+fn health_names_a_full_archive_folder_though_no_copy_is_short() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    lab.kill(3);
+    lab.server(3).arguments.push("--disk-reserve-mib=4000000000".into());
+    lab.start(3);
+    lab.await_problem(1, "free for its archive folder. Make room");
+}

@@ -1,0 +1,136 @@
+//! Keeps attachments that have no other copy while the archive does not take them.
+//!
+//! They wait in the data directories of two machines, under the names that they will have. Each of the two hosts
+//! offers them to the archive until it has them, in this run or a later one.
+
+use crate::attachments::Attached;
+use crate::folder::Folder;
+use crate::watchdog::Watchdog;
+use crate::{Archive, Attachment, Blob, Cell, Home, Name, Result, checksum};
+use anyhow::{Context, ensure};
+use ironfield_protocol::NodeId;
+use ironfield_protocol::format::Format;
+use std::collections::BTreeSet;
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+const FOLDER: &str = "unarchived";
+const THREADS: usize = 2;
+
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_secs(8);
+
+pub struct SetAside {
+    data: PathBuf,
+    disk: Watchdog,
+    /// The files here that another machine has taken too.
+    shared: Mutex<BTreeSet<Name>>,
+}
+
+impl SetAside {
+    pub fn new(home: &Home) -> SetAside {
+        SetAside { data: home.data.clone(), disk: Watchdog::new(THREADS), shared: Mutex::default() }
+    }
+
+    fn shared(&self) -> MutexGuard<'_, BTreeSet<Name>> {
+        self.shared.lock().expect("no holder panics")
+    }
+}
+
+impl Archive {
+    /// Has these attachments archived later, though this host stops. It takes format 3 to outlast its disk too.
+    pub async fn set_aside(&self, cell: &impl Cell, files: &[Attached]) -> Result<()> {
+        if files.iter().all(|it| self.set_aside.shared().contains(&it.name)) {
+            return Ok(());
+        }
+        let elsewhere = async {
+            let mut result = Ok(());
+            for host in other_machines(cell) {
+                result = give(cell, host, files).await;
+                if result.is_ok() {
+                    return Ok(true);
+                }
+            }
+            result.map(|()| false)
+        };
+        let (here, elsewhere) = tokio::join!(give(cell, cell.me(), files), elsewhere);
+        if here.and(elsewhere)? {
+            self.set_aside.shared().extend(files.iter().map(|it| it.name));
+        }
+        Ok(())
+    }
+
+    /// Keeps a file in this host's data directory until the archive has it.
+    pub async fn keep_aside(&self, name: Name, file: Blob) -> Result<()> {
+        ensure!(matches!(name, Name::Attachment(..)), "that is no attachment");
+        checksum::verify(name, &file).await.context("an object was damaged on its way")?;
+        let (size, kept_free) = (file.size(), self.kept_free_by_copies());
+        let data = self.set_aside.data.clone();
+        let keep = move |folder: &Folder| match folder.archived_unix_s(name)? {
+            Some(_) => folder.sync(name),
+            None if crate::free_bytes(&data)? < kept_free + size => {
+                Err(io::ErrorKind::StorageFull.into())
+            }
+            None => folder.create(name, &file, 0),
+        };
+        self.aside(size, keep).await
+    }
+
+    pub(crate) async fn keep_offering_what_is_set_aside(&self) {
+        // If this fails, the files only take room.
+        self.aside(0, Folder::clear_private).await.ok();
+        loop {
+            let has_failed = self.offer_what_is_set_aside().await.is_err();
+            tokio::time::sleep(if has_failed { RETRY_AFTER } else { LOOK_EVERY }).await;
+        }
+    }
+
+    async fn offer_what_is_set_aside(&self) -> Result<()> {
+        let list = |folder: &Folder| -> io::Result<Vec<_>> {
+            folder.partitions(&[])?.into_iter().map(|it| folder.list(it)).collect()
+        };
+        let mut names = self.aside(0, list).await?.concat();
+        // A state's bytes go first, so that one which is listed can be downloaded.
+        names.sort_by_key(|name| !matches!(name, Name::Attachment(.., Attachment::State(_))));
+        for name in names {
+            if let Some(file) = self.aside(0, move |folder| folder.read(name)).await?.found()
+                && checksum::verify(name, &file).await.is_some()
+            {
+                self.ingest_one(name, file).await?;
+            }
+            self.aside(0, move |folder| folder.delete(name)).await?;
+            self.set_aside.shared().remove(&name);
+        }
+        Ok(())
+    }
+
+    /// Runs `work`, which reads or writes about this many bytes, in the folder of what is set aside.
+    async fn aside<T: Send + 'static>(
+        &self,
+        bytes: u64,
+        work: impl FnOnce(&Folder) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let folder =
+            Folder::open(&self.set_aside.data.join(FOLDER), self.store.cell, self.store.host)?;
+        Ok(self.set_aside.disk.run(bytes, move || work(&folder)).await?)
+    }
+}
+
+/// The hosts that can keep a second copy, the best first.
+fn other_machines(cell: &impl Cell) -> Vec<NodeId> {
+    let mut hosts = cell.keepers();
+    let own = hosts.iter().find(|it| it.id == cell.me()).cloned();
+    let Some(own) = own.filter(|_| cell.format() >= Format(3)) else { return Vec::new() };
+    hosts.retain(|it| it.machine != own.machine);
+    hosts.sort_by_key(|it| (it.is_suspect, it.is_leaving, it.zone == own.zone, it.id < own.id));
+    hosts.iter().map(|it| it.id).collect()
+}
+
+async fn give(cell: &impl Cell, host: NodeId, files: &[Attached]) -> Result<()> {
+    for Attached { name, file } in files {
+        cell.keep_aside(host, *name, file.clone()).await.with_context(|| format!("host {host}"))?;
+    }
+    Ok(())
+}
