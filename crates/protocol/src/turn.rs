@@ -366,6 +366,11 @@ impl<'a> Turn<'a> {
     pub fn is_last(&self) -> bool {
         self.events().any(|event| matches!(event, Event::Ended { .. }))
     }
+
+    /// Whether it holds a word from the backend, which only a client of version 2 can read.
+    pub fn has_an_announcement(&self) -> bool {
+        self.events().any(|it| matches!(it, Event::Assigned { .. } | Event::BackendInput { .. }))
+    }
 }
 
 #[cfg(test)]

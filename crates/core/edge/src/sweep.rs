@@ -11,10 +11,10 @@ use crate::overload::scheduler::{Class, TURN_WAIT_MAX, Work};
 use crate::settled::is_sound;
 use crate::upstream::cut_off::NO_LEADER;
 use crate::{ConnId, Edge};
-use ironfield_protocol::Time;
-use ironfield_protocol::client::CloseReason;
+use ironfield_protocol::client::{CloseReason, Start};
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::{ELECTION_TIMEOUT, ToHost};
+use ironfield_protocol::{MatchId, Time, TurnNumber};
 use std::time::Duration;
 
 /// How often each connection and feed is visited. The driver does its own periodic work as often.
@@ -34,11 +34,12 @@ pub const PLAYER_SILENT_FOR_MAX: Duration = Duration::from_secs(16);
 /// heard. In a match that drops seats sooner than the limit above, it is disconnected as soon, but never before this.
 pub const PING_MISSED_AFTER: Duration = Duration::from_secs(8);
 
-/// How long a client's socket may stay full before the client is disconnected.
+/// How long a spectator's socket may stay full before it is disconnected. A player would lose its seat,
+/// and shows by its pings that it is there.
 const BLOCKED_FOR_MAX: Duration = Duration::from_secs(30);
 
-/// A client whose socket has been full for this long is a slow reader. Its leader is told before the client is
-/// disconnected, since this edge may not last that long.
+/// A client is a slow reader once its socket has been full for this long, or it has not hung up this long after
+/// its match's last turn. Its leader is told before it is disconnected, since this edge may not last that long.
 const SLOW_READER_AFTER: Duration = Duration::from_secs(5);
 
 /// How long the edge may keep a client waiting without any progress, whatever the cause, before it
@@ -230,6 +231,14 @@ impl Edge {
                 self.scheduler.push(Class::Replay, Work::Close(id), now);
                 return Ok(());
             }
+            // The last turns are lost with the transport's buffers, so the client may have to come back for them.
+            ConnState::Lingering { since } if now - *since >= SLOW_READER_AFTER => {
+                if let Some(match_id) = conn.unread_end.filter(|_| !conn.has_hung_up) {
+                    let key = self.borrow_feed(now, match_id);
+                    self.tell_of_slow_reader(now, key);
+                }
+                return Ok(());
+            }
             _ => return Ok(()),
         };
         let feed = &self.feeds[client.feed];
@@ -259,7 +268,7 @@ impl Edge {
             return Err((CloseReason::TimedOut, "a player must send something every 5 s"));
         }
         match conn.blocked_since {
-            Some(since) if now - since >= BLOCKED_FOR_MAX => {
+            Some(since) if now - since >= BLOCKED_FOR_MAX && !conn.is_a_player() => {
                 return Err((CloseReason::TimedOut, "the client stopped reading"));
             }
             Some(since) if now - since >= SLOW_READER_AFTER => {
@@ -270,6 +279,17 @@ impl Edge {
         }
         self.move_off_slow_path(now, id);
         self.check_progress(now, id)
+    }
+
+    /// Returns the match's feed, which is opened if need be and kept until the next sweep, clients or none.
+    pub(crate) fn borrow_feed(&mut self, now: Time, match_id: MatchId) -> FeedKey {
+        let is_new_feed = self.feeds.of_match(match_id).is_none();
+        let key = self.feed_for(now, match_id, Start::Snapshot { before: TurnNumber::MAX });
+        self.feeds[key].checked_until = now + 2 * SWEEP;
+        if is_new_feed {
+            self.open_feed(now, key);
+        }
+        key
     }
 
     fn tell_of_slow_reader(&mut self, now: Time, key: FeedKey) {

@@ -2,12 +2,14 @@
 //! to do next. Every decision about load is made here, so the simulator runs them all.
 
 use crate::client::conn::{Conn, ConnState, Lingerer};
+use crate::client::signals;
 use crate::overload::scheduler::{Class, Work};
 use crate::{ConnId, Edge, Job, SocketKind, Source, Task};
 use ironfield_protocol::Time;
 use std::time::Duration;
 
-/// A client is not read while this many bytes of notices are waiting to be written to it.
+/// A client is not read while this many bytes of notices are waiting to be written to it. A player has
+/// room for its signals besides, since those are others' doing.
 const NOTICES_BYTES_MAX: usize = 4096;
 
 /// A caller that has waited this long to be accepted is turned away without a handshake. Its client
@@ -186,7 +188,8 @@ impl Edge {
 }
 
 fn may_read(now: Time, conn: &Conn) -> bool {
+    let for_signals = if conn.is_a_player() { signals::UNWRITTEN_BYTES_MAX } else { 0 };
     !conn.meter.is_over_limit(now)
-        && conn.notices.len() < NOTICES_BYTES_MAX
+        && conn.notices.len() < NOTICES_BYTES_MAX + for_signals
         && !conn.awaits_receipt()
 }

@@ -8,7 +8,9 @@
 //! home. A client that is elsewhere puts its standby there once it can, and then moves back.
 
 use crate::output::{ConnId, Effect, Output};
-use ironfield_protocol::client::{ClientMessage, path_allowance, version_for};
+use ironfield_protocol::client::{
+    ClientMessage, SPEAKS_VERSION_2, VERSION, path_allowance, version_for,
+};
 use ironfield_protocol::{EdgeAddress, NodeId, Time};
 use std::ops::Range;
 use std::time::Duration;
@@ -270,6 +272,9 @@ impl Standby {
                 false => ClientMessage::Standby { version: version_for(ticket), ticket },
             };
             out.send_on_standby(id, first);
+            if self.is_player && version_for(ticket) == VERSION {
+                out.send_on_standby(id, ClientMessage::Ping { token: SPEAKS_VERSION_2 });
+            }
             self.name_primary(id, out);
             let (partial, round_trip) = (Vec::new(), None);
             self.attempt = Some(Connection {

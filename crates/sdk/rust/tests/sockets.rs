@@ -277,3 +277,34 @@ fn a_busy_edge_that_has_begun_to_answer_over_tls_is_not_raced() {
         assert_eq!(pair.session.deadline(), answered + ms(1000), "{transport:?}");
     }
 }
+
+#[test]
+fn a_slow_game_loses_no_turn_that_came_before_a_hang_up() {
+    let mut pair = Pair::with(Some(Seat(0)), None);
+    let (mut link, mut number) = (Link::genesis(&MatchSpec::default()), 0);
+    let mut send_turn = |pair: &mut Pair| {
+        let mut turn = Vec::new();
+        TurnWriter::new(&mut turn, number).finish(link);
+        (link, number) = (Turn::parse(&turn).unwrap().link(), number + 1);
+        pair.say(ServerMessage::Turn(&turn));
+        number
+    };
+    pair.edge.set_nodelay(true).unwrap();
+    while pair.session.wants_bytes() {
+        let sent = send_turn(&mut pair);
+        while pair.session.received_turns() < sent {
+            pair.take_events();
+        }
+    }
+    let sent = send_turn(&mut pair);
+    pair.edge.shutdown(std::net::Shutdown::Write).unwrap();
+    let mut has_hung_up = false;
+    while !has_hung_up {
+        for event in &pair.await_events() {
+            has_hung_up |= event.is_read_closed();
+            pair.sockets.on_event(event);
+        }
+    }
+    pair.drive_at(0);
+    assert_eq!((pair.session.received_turns(), pair.session.edge()), (sent, None));
+}

@@ -168,3 +168,23 @@ fn a_busy_edge_that_has_begun_to_answer_the_fallback_is_not_given_up() {
     rig.play(8);
     assert_eq!((rig.welcomed.len(), rig.tls_dials.len()), (2, 1));
 }
+
+#[test]
+fn a_slow_game_with_unread_bytes_notices_that_its_edge_has_hung_up() {
+    let mut rig = Rig::new();
+    rig.play(5);
+    rig.sends_turns = false;
+    let handle = *rig.welcomed.last().unwrap();
+    for number in rig.session.received_turns()..10_000 {
+        let mut turn = Vec::new();
+        TurnWriter::new(&mut turn, number).finish(rig.link);
+        rig.link = Turn::parse(&turn).unwrap().link();
+        rig.say(handle, &ServerMessage::Turn(&turn));
+    }
+    rig.play(20);
+    assert!(!rig.session.wants_bytes());
+    let welcomes = rig.welcomed.len();
+    rig.server.abort(rig.now, handle);
+    rig.play(20);
+    assert!(rig.welcomed.len() > welcomes && rig.session.edge().is_some());
+}

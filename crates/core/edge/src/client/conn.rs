@@ -14,7 +14,7 @@ use ironfield_protocol::client::{Action, ServerMessage, Start};
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::ticket::Grant;
 use ironfield_protocol::upstream::{Epoch, FeedId, ToHost, Urgency};
-use ironfield_protocol::{InputSeq, Link, PackedDigest, Seat, Time, TurnNumber, frame};
+use ironfield_protocol::{InputSeq, Link, MatchId, PackedDigest, Seat, Time, TurnNumber, frame};
 use std::time::Duration;
 
 pub struct Conn {
@@ -37,6 +37,8 @@ pub struct Conn {
     pub wrote_at: Time,
     /// Since when its socket has been too full to write to, if it is.
     pub blocked_since: Option<Time>,
+    /// The match whose last turn it has been sent. It hangs up once it has read that.
+    pub unread_end: Option<MatchId>,
 }
 
 /// Where a connection is in its life, from its handshake to its close.
@@ -202,6 +204,7 @@ impl Conn {
             heard_at: now,
             wrote_at: now,
             blocked_since: None,
+            unread_end: None,
         }
     }
 

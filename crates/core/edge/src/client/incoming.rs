@@ -115,11 +115,11 @@ impl Edge {
             (Ok(ClientMessage::Hello { version, ticket, start }), _) => {
                 self.on_hello(now, id, ticket, start, Greeting::of(version, rest))
             }
-            (Ok(ClientMessage::Standby { ticket, .. }), ConnState::Unauthenticated { .. }) => {
-                self.on_standby(now, id, ticket, Intent::Failover)
+            (Ok(ClientMessage::Standby { version, ticket }), ConnState::Unauthenticated { .. }) => {
+                self.on_standby(now, id, version, ticket, Intent::Failover)
             }
-            (Ok(ClientMessage::Return { ticket, .. }), ConnState::Unauthenticated { .. }) => {
-                self.on_standby(now, id, ticket, Intent::Return)
+            (Ok(ClientMessage::Return { version, ticket }), ConnState::Unauthenticated { .. }) => {
+                self.on_standby(now, id, version, ticket, Intent::Return)
             }
             (_, ConnState::Unauthenticated { .. }) => match body {
                 // In every version of the protocol, `Hello` starts with a zero and the version.
@@ -134,6 +134,10 @@ impl Edge {
             (Err(_), _) => Err((CloseReason::Malformed, "a frame holds no valid message")),
             (Ok(ClientMessage::Ping { token: SPEAKS_VERSION_2 }), ConnState::Admitted(client)) => {
                 client.speaks_version_2 = true;
+                Ok(())
+            }
+            (Ok(ClientMessage::Ping { token: SPEAKS_VERSION_2 }), ConnState::Standby(standby)) => {
+                standby.speaks_version_2 = true;
                 Ok(())
             }
             (Ok(ClientMessage::Ping { token }), _) => {

@@ -11,7 +11,7 @@ pub mod lines;
 mod outgoing;
 mod parts;
 mod revocation;
-mod signals;
+pub mod signals;
 pub mod standby;
 pub mod table;
 pub mod unsaved;

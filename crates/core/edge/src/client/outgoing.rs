@@ -6,7 +6,7 @@ use crate::catch_up::pages::Pages;
 use crate::catch_up::snapshot_lookups::Lookup;
 use crate::catch_up::snapshots::{CacheStatus, Snapshots};
 use crate::client::conn::{Client, Conn, ConnState, Cursor, Lingerer, Role};
-use crate::feed::ring::PROMPT_WRITE_BYTES;
+use crate::feed::ring::{PROMPT_WRITE_BYTES, turns_in};
 use crate::feed::{Feed, FeedState};
 use crate::overload::scheduler::{Class, Work};
 use crate::sweep::{alive_after, silence_max};
@@ -18,7 +18,6 @@ use ironfield_protocol::client::{
 };
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::limits::{self, CHUNK_BYTES_MAX, spectator_packets_per_s};
-use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, StoredSnapshot, ToHost};
 use ironfield_protocol::{InputSeq, NodeId, PackedDigest, Time, TurnNumber, frame};
 use std::collections::BTreeMap;
@@ -222,21 +221,15 @@ impl Edge {
             Stop::CaughtUp => client.catching_up_since = None,
             Stop::More => client.queue_catch_up(now, id, &mut self.scheduler),
             Stop::Waiting => _ = feed.waiters.insert(id),
-            Stop::Over(why @ CloseReason::Ended, _) if feed.is_cut_off => {
-                let detail = cut_off_detail(feed.head);
+            Stop::Over(why @ CloseReason::Ended, _) => {
+                conn.unread_end = Some(feed.match_id);
+                let detail =
+                    if feed.is_cut_off { cut_off_detail(feed.head) } else { String::new() };
                 self.disconnect(now, id, why, &detail);
             }
             Stop::Over(why, detail) => self.disconnect(now, id, why, detail),
         }
     }
-}
-
-/// The turns among these frames for a client.
-fn turns_in(frames: &[u8]) -> impl Iterator<Item = Turn<'_>> {
-    frame::each(frames).flatten().filter_map(|body| {
-        let Ok(ServerMessage::Turn(bytes)) = frame::decode(body) else { return None };
-        Turn::parse(bytes).ok()
-    })
 }
 
 /// One write to one client, and the parts of the edge that it draws on.

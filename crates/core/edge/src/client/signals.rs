@@ -11,7 +11,7 @@ use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{Seat, SeatSet, Time};
 
 /// A player gets no more signals while this many bytes of its notices are unwritten.
-const UNWRITTEN_BYTES_MAX: usize = 16 << 10;
+pub const UNWRITTEN_BYTES_MAX: usize = 16 << 10;
 
 impl Edge {
     pub(crate) fn forward_signal(&mut self, id: ConnId, to: SeatSet, payload: &[u8]) {

@@ -15,9 +15,11 @@ use crate::feed::{FeedKey, FeedState};
 use crate::overload::capacity::{Claim, Kind};
 use crate::overload::debts::Account;
 use crate::overload::scheduler::{Class, Work};
-use crate::sweep::{PLAYER_SILENT_FOR_MAX, SWEEP};
+use crate::sweep::PLAYER_SILENT_FOR_MAX;
 use crate::{ConnId, Edge, PassUse};
-use ironfield_protocol::client::{Action, ClientMessage, CloseReason, ServerMessage, Start};
+use ironfield_protocol::client::{
+    Action, ClientMessage, CloseReason, ServerMessage, Start, VERSION_2,
+};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{CellId, MatchId, NodeId, PassGeneration, Seat, Time, TurnNumber};
@@ -64,6 +66,7 @@ pub struct Standbys {
 
 pub struct Standby {
     pub claim: Claim,
+    pub speaks_version_2: bool,
     match_id: MatchId,
     grant: Grant,
     generation: PassGeneration,
@@ -123,6 +126,7 @@ impl Edge {
         &mut self,
         now: Time,
         id: ConnId,
+        version: u8,
         ticket: &str,
         intent: Intent,
     ) -> Result<(), Disconnect> {
@@ -144,6 +148,7 @@ impl Edge {
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
         conn.state = ConnState::Standby(Standby {
             claim,
+            speaks_version_2: version == VERSION_2,
             match_id,
             grant,
             generation,
@@ -323,7 +328,13 @@ impl Edge {
                 ring.next()
             }
         };
-        let until = until.min(feed.turns_safe_without_loaded());
+        let mut until = until.min(feed.turns_safe_without_loaded());
+        // It is not dismissed, since its client may have named version 2 on its first connection alone.
+        if feed.needs_version_2 && !standby.speaks_version_2 {
+            let is_readable =
+                |number| ring.turn(number).is_some_and(|it| !it.has_an_announcement());
+            until = (standby.next..until).find(|&number| !is_readable(number)).unwrap_or(until);
+        }
         if (ring.first()..until).contains(&standby.next) {
             let after = ring.copy(standby.next, until, out, PROMPT_WRITE_BYTES);
             self.counts.standby_turns += u64::from(after - standby.next);
@@ -360,18 +371,10 @@ impl Edge {
     fn check_standbys_pass(&mut self, now: Time, id: ConnId) -> Result<(), Disconnect> {
         let standby = self.conns.standby(id).expect("the sweep is visiting it");
         let Standby { match_id, grant, generation, .. } = *standby;
-        let is_new_feed = self.feeds.of_match(match_id).is_none();
-        let key = self.feed_for(now, match_id, Start::Snapshot { before: TurnNumber::MAX });
-        let feed = &mut self.feeds[key];
-        feed.checked_until = now + 2 * SWEEP;
-        match (feed.state, grant) {
+        let key = self.borrow_feed(now, match_id);
+        match (self.feeds[key].state, grant) {
             (FeedState::Refused(why @ CloseReason::NoSuchMatch), _) => return Err((why, "")),
-            (FeedState::Unrouted { .. } | FeedState::Opening(_), _) => {
-                if is_new_feed {
-                    self.open_feed(now, key);
-                }
-                return Ok(());
-            }
+            (FeedState::Unrouted { .. } | FeedState::Opening(_), _) => return Ok(()),
             (FeedState::Open(_), Grant::Seat(seat)) => {
                 self.check_generation(now, key, seat, generation)?;
             }

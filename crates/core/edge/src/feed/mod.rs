@@ -142,7 +142,7 @@ pub struct Feed {
     pub waiters: BTreeSet<ConnId>,
     pub snapshot_lookups: SnapshotLookups,
     pub last_wanted_at: Time,
-    /// Until when it is kept without clients, for a standby whose pass is being checked.
+    /// Until when it is kept without clients, to check a standby's pass or to tell of a slow reader.
     pub checked_until: Time,
 }
 

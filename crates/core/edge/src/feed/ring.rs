@@ -3,6 +3,7 @@
 
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::client::ServerMessage;
+use ironfield_protocol::turn::Turn;
 use ironfield_protocol::{Link, TurnNumber, frame};
 use std::collections::VecDeque;
 
@@ -37,6 +38,11 @@ impl Ring {
             next.checked_sub(self.first).filter(|_| next > self.first && next <= self.next())?;
         // A turn ends with its link, and a frame with its turn.
         self.frames[..self.start_of(count as usize)].last_chunk().copied().map(Link)
+    }
+
+    pub fn turn(&self, number: TurnNumber) -> Option<Turn<'_>> {
+        let start = *self.starts.get(number.checked_sub(self.first)? as usize)?;
+        turns_in(&self.frames[start as usize..]).next()
     }
 
     pub fn restart_at(&mut self, first: TurnNumber) {
@@ -99,4 +105,12 @@ impl Ring {
     fn start_of(&self, index: usize) -> usize {
         self.starts.get(index).map_or(self.frames.len(), |&start| start as usize)
     }
+}
+
+/// The turns among these frames for a client.
+pub fn turns_in(frames: &[u8]) -> impl Iterator<Item = Turn<'_>> {
+    frame::each(frames).flatten().filter_map(|body| {
+        let Ok(ServerMessage::Turn(bytes)) = frame::decode(body) else { return None };
+        Turn::parse(bytes).ok()
+    })
 }

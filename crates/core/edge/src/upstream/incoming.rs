@@ -297,6 +297,7 @@ impl Edge {
         departure: Option<TurnNumber>,
     ) {
         let conn = self.conns.get_mut_quietly(id).expect("it holds a seat");
+        let is_blocked = conn.blocked_since.is_some();
         let was_unread = conn.awaits_receipt() && conn.is_readable;
         let Some(client) = conn.client().filter(|client| client.claim.serial == serial) else {
             return;
@@ -306,7 +307,10 @@ impl Edge {
         player.departure = player.departure.or(departure);
         if let Player { wants_receipts: true, seat, reports_saved, .. } = *player {
             let seat = &mut self.feeds[client.feed].seats[seat];
-            seat.put_receipt(&mut conn.notices);
+            // Each counts all that went before, so a player that is not reading needs only the last.
+            if !is_blocked {
+                seat.put_receipt(&mut conn.notices);
+            }
             seat.receipt = NonZero::new(reports_saved);
         }
         if departure.is_some() || !conn.notices.is_empty() {

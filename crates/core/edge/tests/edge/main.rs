@@ -13,6 +13,7 @@ mod revocation;
 mod rig;
 mod seats;
 mod second_path;
+mod slow_readers;
 mod spectators;
 mod standby;
 mod streams;

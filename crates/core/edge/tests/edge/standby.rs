@@ -370,3 +370,18 @@ fn an_edge_that_has_just_found_its_cell_again_takes_players_but_no_returning_cli
     let byes = [player, early, later].map(|it| rig.clients[it].bye());
     assert_eq!(byes, [None, Some(CloseReason::Overloaded), None]);
 }
+
+#[test]
+fn an_older_standby_gets_no_turn_that_it_cannot_read() {
+    let mut rig = Rig::new();
+    let clients = [0, 1].map(|it| standby(&mut rig, seat(it)));
+    rig.says(clients[1], &ClientMessage::Ping { token: SPEAKS_VERSION_2 });
+    clients.iter().for_each(|&it| rig.says(it, &ClientMessage::Fetch { from: 0, until: 9 }));
+    rig.wait_ms(20);
+    let needs = format::Needs::met_by(format::Format::NEWEST).unwrap();
+    rig.host_says(0, &ToEdge::NeedsVersion2 { needs, feed: rig.hosts[0].feed.unwrap() });
+    rig.save_empty(1);
+    rig.save(|turn| turn.event(Event::BackendInput { payload: vec![1] }));
+    rig.play(1);
+    assert_eq!(clients.map(|it| rig.clients[it].turns()), [run(0..1), run(0..3)]);
+}

@@ -254,8 +254,15 @@ impl Session {
     }
 
     /// Whether to read from the network. While the game is far behind, turns wait at the server.
+    /// A connection that has ended should be read to its end all the same.
     pub fn wants_bytes(&self) -> bool {
-        !self.held && !self.playback.is_full()
+        // With no edge, a player would be dropped, and an ended match would not wait.
+        let needs_an_edge = || !self.is_viewer() && self.route.current().is_none();
+        self.can_take_bytes() && (!self.playback.is_full() || needs_an_edge())
+    }
+
+    pub(crate) fn can_take_bytes(&self) -> bool {
+        !self.held && !self.playback.is_overfull()
     }
 
     /// Says that bytes have come over UDP. That mends its own losses, so a stall there is no reason

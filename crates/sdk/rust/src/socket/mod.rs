@@ -44,6 +44,8 @@ struct Socket {
     is_tls_only: bool,
     /// Whether there has been an event since the socket last had nothing to read.
     awake: bool,
+    /// Whether an event has told of a hang-up or an error.
+    is_ending: bool,
     /// When the stream next needs attention. Until then it is left alone, so that an idle standby
     /// costs a turn nothing.
     due: Time,
@@ -240,6 +242,7 @@ impl Sockets {
             has_stalled: false,
             is_tls_only: self.context.udp.is_shunned(now),
             awake: false,
+            is_ending: false,
             due: now,
             unsent: Vec::new(),
         });
@@ -250,6 +253,7 @@ impl Sockets {
 impl Socket {
     fn wake(&mut self, ending: bool) {
         self.awake = true;
+        self.is_ending |= ending;
         if let Some(stream) = &mut self.stream {
             stream.wake(ending);
         }
@@ -293,7 +297,10 @@ impl Socket {
     ) -> io::Result<()> {
         let Some(stream) = &mut self.stream else { return Ok(()) };
         let was_answered = stream.is_answered();
-        while self.awake && self.connected && session.wants_bytes() {
+        // Its end comes after its last bytes, and must be noticed however far behind the game is.
+        let is_ending = self.is_ending || stream.has_ended();
+        let is_wanted = if is_ending { Session::can_take_bytes } else { Session::wants_bytes };
+        while self.awake && self.connected && is_wanted(session) {
             match stream.read(buffer) {
                 Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "the edge hung up")),
                 Ok(len) => {

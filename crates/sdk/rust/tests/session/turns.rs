@@ -140,3 +140,24 @@ fn a_client_stops_when_it_is_told_that_its_next_turn_is_lost() {
     rig.say(0, ServerMessage::Bye { why: CloseReason::Unreachable, detail: "turns lost: turn 3" });
     assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::TurnsLost)));
 }
+
+/// A player whose game has so many turns to play that its session has stopped reading.
+fn far_behind() -> Rig {
+    let mut rig = Rig::playing(0);
+    rig.playing = false;
+    while rig.session.wants_bytes() {
+        rig.turn(0, &[(0, &[0; 1000])], &[]);
+    }
+    rig
+}
+
+#[test]
+fn a_slow_game_that_loses_its_edge_takes_its_seat_at_another() {
+    let mut rig = far_behind();
+    rig.hang_up(0);
+    assert!(rig.conns.len() == 2 && rig.session.wants_bytes());
+    rig.welcome(1);
+    assert!(!rig.session.wants_bytes());
+    let seq = rig.send(b"go");
+    assert_eq!(rig.conns[1].input_seqs(), [seq]);
+}
