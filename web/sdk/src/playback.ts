@@ -25,7 +25,7 @@ export type Request =
 
 /**
  * The most bytes of turns that may wait for the game. A browser cannot stop reading from a
- * WebSocket, so above this the client disconnects until half of them have been played.
+ * WebSocket, so above this the client throws turns away or disconnects, and asks for them again later.
  */
 const WAITING_BYTES_MAX = 16 << 20;
 /** The approximate memory cost of a parsed turn, in addition to its bytes. */
@@ -84,7 +84,7 @@ export class Playback {
   /** The last turn that held `snapshot_due`. */
   snapshotDue = -1;
   lagging: number[] = [];
-  /** Whether the queue is so long that further turns should wait on the server. */
+  /** Whether the queue has been overfull, and half of it has yet to be played. */
   isFull = false;
   /** Whether each turn waits for its time however many are waiting, as those of a broadcast do. */
   isPaced = false;
@@ -132,7 +132,11 @@ export class Playback {
   push(turn: Turn, release: number): void {
     this.turns.set(turn.number, { turn, release });
     this.waitingBytes += turn.bytes.length + TURN_OVERHEAD_BYTES;
-    this.isFull ||= this.waitingBytes > WAITING_BYTES_MAX;
+    this.isFull ||= this.isOverfull;
+  }
+
+  get isOverfull(): boolean {
+    return this.waitingBytes > WAITING_BYTES_MAX;
   }
 
   stopPacing(): void {

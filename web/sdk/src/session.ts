@@ -44,6 +44,10 @@ const TICK_MS_LATE = 100;
  * An idle player sends a ping this often. An edge disconnects a player after three times as long.
  */
 const PING_AFTER_MS = 5000;
+/**
+ * A client that has hung up for want of room comes back this often, so that an ended match waits for it.
+ */
+const REST_MS = 5000;
 const NOTICES_MAX = 4096;
 /**
  * How many connections in a row may send a turn that breaks the hash chain. One edge may be faulty,
@@ -111,6 +115,11 @@ export class Session {
   playedBefore = 0;
   /** If the match was cut off, how many turns were kept. The game is told once it has played all that came. */
   private cutOffAt: number | null = null;
+  /** The connection whose turns are thrown away, since there was no room for some of them. */
+  private skipped: EdgeConnection | null = null;
+  /** Whether such a connection has reached the end of the match. */
+  private hasSkippedTheEnd = false;
+  private restUntil = 0;
   private rejections = 0;
   private chainBreaks = 0;
   private lastSent = 0;
@@ -322,7 +331,9 @@ export class Session {
 
   private tick(): void {
     if (this.viewer) return this.viewer.tick(performance.now());
-    if (!this.stream.playback.isFull) {
+    const { isFull } = this.stream.playback;
+    if (!isFull && this.skipped && this.skipped === this.route.current) this.route.closeAll();
+    if (!isFull || performance.now() >= this.restUntil) {
       if (this.spec && this.stream.isFlowing) this.tickStandby(this.spec);
       this.route.tick();
     }
@@ -345,6 +356,14 @@ export class Session {
       const until = Math.min(from + hedge.fetch(now, periodMs(spec)), TURN_NUMBER_MAX);
       standby.ready.connection.send({ kind: "fetch", from, until });
     }
+  }
+
+  /** Takes no more turns for now. A player stays connected until the end, or it would be dropped. */
+  private stopTakingTurns(): void {
+    this.skipped = this.route.current;
+    if (this.seat !== null && !this.hasSkippedTheEnd) return this.standby.closeAll();
+    this.restUntil = performance.now() + REST_MS;
+    this.closeAll();
   }
 
   private closeAll(): void {
@@ -370,6 +389,9 @@ export class Session {
     if (message.kind === "move") {
       this.standby.learn(message.edges);
       this.route.moved(conn, message.edges);
+    } else if (message.kind === "bye" && message.why === "ended" && conn === this.skipped) {
+      this.hasSkippedTheEnd = true;
+      this.stopTakingTurns();
     } else if (message.kind === "bye") {
       const kept = message.why === "ended" ? CUT_OFF.exec(message.detail)?.[1] : undefined;
       if (kept !== undefined) this.cutOff(Number(kept));
@@ -438,6 +460,7 @@ export class Session {
     const now = performance.now();
     switch (message.kind) {
       case "turn": {
+        if (conn === this.skipped) return;
         const turn = parseTurn(message.bytes);
         this.readTurn(turn, spec);
         this.outbox.primaryDelivered(turn.number);
@@ -546,7 +569,7 @@ export class Session {
     }
     this.stream.playback.push(turn, this.viewer?.release(now, spec, turn.number) ?? release);
     if (last) this.stop("complete");
-    else if (this.stream.playback.isFull) this.closeAll();
+    else if (this.stream.playback.isOverfull) this.stopTakingTurns();
     this.completeIfLeft();
   }
 }

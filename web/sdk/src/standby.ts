@@ -8,7 +8,7 @@
 // home. A client that is elsewhere puts its standby there once it can, and then moves back.
 
 import { Connection, type Dial } from "./connection.js";
-import { versionFor, type EdgeAddress, type ServerMessage } from "./messages.js";
+import { SPEAKS_VERSION_2, versionFor, type EdgeAddress, type ServerMessage } from "./messages.js";
 import { shareAnAddress } from "./path.js";
 import { EDGES_MAX, type OpenConnection } from "./route.js";
 
@@ -176,6 +176,8 @@ export class Standby {
         const kind = this.isHome(node) ? "return" : "standby";
         const ticket = this.owner.ticket();
         connection.send({ kind, version: versionFor(ticket), ticket });
+        if (this.owner.isPlayer && versionFor(ticket) === 1)
+          connection.send({ kind: "ping", token: SPEAKS_VERSION_2 });
         this.namePrimary(conn);
       },
       heard: () => {},
