@@ -21,4 +21,4 @@ With nobody back it is not, since that is just how a match looks which ended aft
 
 ## Cost
 
-An ended match can be revived if the dead host has its only copy that no backup replaced, and a player joins it afresh. A confirming seat could already do that.
+An ended match can be revived if the dead host has its only copy that no backup replaced, and [its players join it afresh](one-player-revived-an-ended-match.md). A confirming seat could already do that.

@@ -20,7 +20,7 @@ pub fn feeds_max(spec: &MatchSpec) -> usize {
 pub const PAGE_BYTES: usize = 64 << 10;
 
 /// The name of a feed: the edge's connection, and the id that the edge chose.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Feed {
     pub edge: EdgeId,
     pub id: FeedId,

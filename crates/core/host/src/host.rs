@@ -25,6 +25,7 @@ mod sealed_keys;
 mod sealing;
 pub mod state;
 mod timelines;
+mod unknown_matches;
 
 use crate::context::Context;
 use crate::feeds::Origin;
@@ -94,7 +95,7 @@ impl Host {
             founding,
             tombstones_last_shared: 0,
             seals_seen: 0,
-            sealed_in_archive: Default::default(),
+            unknown_matches: Default::default(),
             periodic,
             logged_matches: LoggedMatches::default(),
             unsaved_orders: Vec::new(),

@@ -10,7 +10,7 @@ use futures_util::future::{join_all, try_join};
 use ironfield_core_host::{Call, LABEL_BYTES_MAX, Refusal, Reply};
 use ironfield_protocol::api::{MatchPage, MatchQuery, MatchStatus, Phase, ProblemCode};
 use ironfield_protocol::{CellId, CutOff, MatchId, NodeInfo};
-use ironfield_server_archive::{Part, read_json};
+use ironfield_server_archive::{Name, Part, read_json};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -83,7 +83,14 @@ async fn status_after(node: &Node, id: MatchId, call: Call) -> Result<MatchStatu
 
 pub async fn archived_status(node: &Node, id: MatchId, otherwise: Error) -> Result<MatchStatus> {
     let json = node.find_archived(id, Part::Status, otherwise).await?;
-    read_json(json).await.map_err(|error| Error::caused_by("the archived status", error))
+    let mut status: MatchStatus =
+        read_json(json).await.map_err(|error| Error::caused_by("the archived status", error))?;
+    // A stored status never changes, but a sealed replica adds the replay if its turns come back.
+    if status.turns_lost && status.result.is_some() {
+        let [replay, _] = Name::of_match(&status);
+        status.turns_lost = node.host()?.archive.find(node, replay).await.found().is_none();
+    }
+    Ok(status)
 }
 
 /// The status that a leader gave, unless the match is held or cut off and the archive has a better one. A leader on a

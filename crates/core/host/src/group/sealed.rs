@@ -1,6 +1,6 @@
 //! A replica of a sealed group, which may have lost a saved turn and so never closes another.
 //!
-//! It has left Raft, and applies only what it knows to be committed: the rest of its log may be a deposed
+//! It has left Raft, and applies only what it or the players know to be committed: the rest of its log may be a deposed
 //! leader's. That makes each of its matches a prefix of what the players have, whichever replica this is
 //! and whenever it turns up. It archives them, tells their clients, and is then dropped.
 
@@ -9,14 +9,15 @@ use crate::cell::{ANNOUNCED_WITHIN, seals};
 use crate::context::Context;
 use crate::group::command::Command;
 use crate::group::idempotency::TiedKey;
+use crate::group::last_turns::{self, LastTurns, Witnessed};
 use crate::group::replay::replay;
 use crate::group::state::{Compacted, State};
 use crate::ids::SegmentId;
 use crate::raft::log::{Body, Log};
-use ironfield_protocol::format::{Needs, Unreadable};
+use ironfield_protocol::format::{Format, Needs, Unreadable};
 use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub const REVIEW_EVERY: Duration = Duration::from_millis(200);
@@ -24,6 +25,14 @@ const ARCHIVE_RETRY_AFTER: Duration = Duration::from_secs(3);
 
 /// For how long a segment's only file is read again before it is given up, since read errors may pass.
 const REREAD_FOR: Duration = Duration::from_secs(20);
+
+/// A replica that has archived a match without its turns stays for this long, and reads its files this often.
+/// They are the last, and a disk may yet be mended or brought back.
+const LOST_TURNS_SOUGHT_FOR: Duration = Duration::from_secs(7 * 86_400);
+const LOST_TURNS_SOUGHT_EVERY: Duration = Duration::from_secs(10);
+
+/// How long players have to confirm the last turns. A replica that is outranked waits longer than this.
+const CLAIMS_WITHIN: Duration = Duration::from_secs(1);
 
 /// A replica stays for this many times `linger`, since players may return long after the seal.
 const LINGERS: u32 = 60;
@@ -36,6 +45,11 @@ pub struct Sealed {
     has_told_edges: bool,
     /// Since when some file of a lost segment has been unreadable here.
     unreadable_since: Option<Time>,
+    reread_at: Time,
+    /// The matches that it has archived without their turns.
+    without_turns: BTreeSet<MatchId>,
+    /// It is empty once the players have had their time.
+    pub last_turns: LastTurns,
     /// The matches that this replica has yet to archive, each with the time of its next try.
     unarchived: BTreeMap<MatchId, Time>,
     /// The idempotency keys that the next key group has yet to take over.
@@ -44,24 +58,11 @@ pub struct Sealed {
 
 impl Sealed {
     pub fn new(id: GroupId, log: Log, cx: &mut Context) -> Result<Sealed, Unreadable> {
-        let (mut state, _) = replay(id, &log, log.hard_state.commit, cx.formats.newest)?;
-        // A later match or key may have been answered too. Recorded turns are the same in any history.
-        for entry in log.after(log.hard_state.commit) {
-            if let Body::Command(encoded) = &entry.body
-                && let Ok((format, command)) = cx.formats.newest.read_tagged(encoded)
-                && let Command::Create { .. }
-                | Command::Preload { .. }
-                | Command::FinishFork(..)
-                | Command::Claim { .. }
-                | Command::ClaimAtHome { .. }
-                | Command::InheritKeys(..) = command
-            {
-                _ = format.scope(|| state.apply(command, encoded, |_, _| {}));
-            }
-        }
-        state.seal();
+        let committed = committed_state(id, &log, cx)?;
+        let (whole, made) = replay(id, &log, log.last().index, cx.formats.newest)?;
+        let last_turns = LastTurns::between(&committed, &whole);
+        let state = seal(committed, &log, &Witnessed::new(), cx.formats.newest);
         // Another replica may lack these, and know them to be committed. No two segments have one name.
-        let (_, made) = replay(id, &log, log.last().index, cx.formats.newest)?;
         for Compacted { number, blocks } in made {
             let segment = SegmentId { group: id, number };
             if !blocks.is_empty() && !cx.segments.has(segment) {
@@ -83,6 +84,9 @@ impl Sealed {
             began: cx.now,
             has_told_edges: false,
             unreadable_since: None,
+            reread_at: cx.now,
+            without_turns: BTreeSet::new(),
+            last_turns,
             unarchived,
             keys,
         })
@@ -106,8 +110,13 @@ impl Sealed {
         cx.cell.sealed_replica(cx.now, self.id).filter(|&host| host != cx.me())
     }
 
-    /// Whether a replica that knows more has just announced itself, or has yet to have the time to.
+    /// Whether it is too early to say how many turns are kept.
     pub fn must_defer(&self, cx: &Context) -> bool {
+        self.awaits_other_replicas(cx) || !self.last_turns.is_empty()
+    }
+
+    /// Whether a replica that knows more has just announced itself, or has yet to have the time to.
+    fn awaits_other_replicas(&self, cx: &Context) -> bool {
         let wait = if self.outranked_by(cx).is_some() { ANNOUNCED_WITHIN } else { REVIEW_EVERY };
         cx.now - self.began < wait
     }
@@ -126,21 +135,28 @@ impl Sealed {
     /// Calls the edges once no replica is known to have more, and archives the matches that are due.
     pub fn tick(&mut self, cx: &mut Context) {
         // The longest prefix goes first, so that the feed seldom tells of a match twice.
-        if self.must_defer(cx) {
+        if self.awaits_other_replicas(cx) {
             return;
+        }
+        if !self.last_turns.is_empty() && cx.now - self.began >= CLAIMS_WITHIN {
+            let witnessed = std::mem::take(&mut self.last_turns).witnessed();
+            if !witnessed.is_empty()
+                && let Ok(committed) = committed_state(self.id, &self.log, cx)
+            {
+                self.state = seal(committed, &self.log, &witnessed, cx.formats.newest);
+            }
+            // Their feeds have been refused until now.
+            self.has_told_edges = false;
         }
         if !self.has_told_edges && self.outranked_by(cx).is_none() {
             self.has_told_edges = true;
             let leads = ToEdge::Leads { group: self.id, term: self.rank() };
             cx.feeds.edges().for_each(|edge| cx.out.edge(edge, &leads));
         }
-        let is_unreadable = cx.segments.verify_lost(self.id);
-        self.unreadable_since = is_unreadable.then(|| self.unreadable_since.unwrap_or(cx.now));
-        let has_reread = self.unreadable_since.is_none_or(|since| cx.now - since >= REREAD_FOR);
-        let is_awaited = |it: SegmentId| it.group == self.id && !cx.segments.is_gone(it, &cx.cell);
-        if has_reread && !cx.segments.lost().any(is_awaited) {
-            cx.segments.accept_loss(self.id);
+        if !self.last_turns.is_empty() {
+            return;
         }
+        self.seek_lost_turns(cx);
         let now = cx.now;
         for (&room, due) in self.unarchived.iter_mut().filter(|(_, due)| now >= **due) {
             let Ok((_, hosted)) = self.state.find(room) else { continue };
@@ -148,18 +164,69 @@ impl Sealed {
             cx.pending.probe(room, &doubtful, &mut cx.out);
             if cx.archive(&self.state, hosted, &self.log.checkpoint.members.voters) {
                 *due = cx.now + ARCHIVE_RETRY_AFTER;
+                match cx.segments.has_lost_turns(room, &cx.cell) {
+                    true => self.without_turns.insert(room),
+                    false => self.without_turns.remove(&room),
+                };
             }
         }
+    }
+
+    /// Reads unreadable files again, and gives their turns up for now. A match whose turns are back is archived again.
+    fn seek_lost_turns(&mut self, cx: &mut Context) {
+        let is_new = |it: SegmentId| it.group == self.id && !cx.segments.is_given_up(it);
+        if cx.now < self.reread_at && !cx.segments.lost().any(is_new) {
+            return;
+        }
+        self.reread_at = cx.now + LOST_TURNS_SOUGHT_EVERY;
+        let is_unreadable = cx.segments.verify_lost(self.id);
+        self.unreadable_since = is_unreadable.then(|| self.unreadable_since.unwrap_or(cx.now));
+        let has_reread = self.unreadable_since.is_none_or(|since| cx.now - since >= REREAD_FOR);
+        let is_awaited = |it: SegmentId| it.group == self.id && !cx.segments.is_gone(it, &cx.cell);
+        if has_reread && !cx.segments.lost().any(is_awaited) {
+            cx.segments.accept_loss(self.id);
+        }
+        let is_here = |number| cx.segments.has(SegmentId { group: self.id, number });
+        let is_whole = |&room: &MatchId| {
+            self.state.find(room).is_ok_and(|(_, it)| it.history.segments().all(is_here))
+        };
+        self.unarchived
+            .extend(self.without_turns.extract_if(.., is_whole).map(|room| (room, cx.now)));
     }
 
     /// Whether the replica can be dropped.
     pub fn is_done(&self, cx: &Context) -> bool {
         let has_lingered = cx.now - self.began >= cx.config.linger.saturating_mul(LINGERS);
-        // A lost segment would keep `health` from passing, and no client could get past it.
-        let must_make_way =
-            cx.is_leaving() || cx.out_of_room || !cx.segments.given_up(self.id).is_empty();
-        self.unarchived.is_empty()
-            && self.keys.is_empty()
-            && (self.state.rooms().next().is_none() || has_lingered || must_make_way)
+        let must_make_way = cx.is_leaving() || cx.out_of_room;
+        let may_go = match self.without_turns.is_empty() {
+            true => self.state.rooms().next().is_none() || has_lingered || must_make_way,
+            false => cx.now - self.began >= LOST_TURNS_SOUGHT_FOR || cx.cell.is_given_up(cx.me()),
+        };
+        self.unarchived.is_empty() && self.keys.is_empty() && may_go
     }
+}
+
+fn committed_state(id: GroupId, log: &Log, cx: &Context) -> Result<State, Unreadable> {
+    Ok(replay(id, log, log.hard_state.commit, cx.formats.newest)?.0)
+}
+
+/// Adds to the state at the commit index what is safe of the later entries, and cuts its matches off.
+fn seal(mut state: State, log: &Log, witnessed: &Witnessed, newest: Format) -> State {
+    for entry in log.after(log.hard_state.commit) {
+        let Body::Command(encoded) = &entry.body else { continue };
+        let Ok((format, command)) = newest.read_tagged(encoded) else { continue };
+        format.scope(|| match command {
+            Command::Records(records) => last_turns::apply(records, witnessed, &mut state),
+            // A later match or key may have been answered too. Recorded turns are the same in any history.
+            Command::Create { .. }
+            | Command::Preload { .. }
+            | Command::FinishFork(..)
+            | Command::Claim { .. }
+            | Command::ClaimAtHome { .. }
+            | Command::InheritKeys(..) => _ = state.apply(command, encoded, |_, _| {}),
+            _ => {}
+        });
+    }
+    state.seal();
+    state
 }

@@ -96,7 +96,7 @@ impl Host {
                 if cx.feeds.find(edge, feed).is_none() && cx.feeds.is_open(edge) =>
             {
                 if cx.cell.is_sealed(room.group()) {
-                    return self.open_sealed_feed(Feed { edge, id: feed }, room, from);
+                    return self.open_sealed_feed(Feed { edge, id: feed }, room, from, urgency);
                 }
                 let hint = cx.cell.last_leader(room.group()).filter(|&leader| leader != cx.me());
                 let is_disbanded = cx.cell.tombstones().contains(room.group());
@@ -159,9 +159,11 @@ impl Host {
     }
 
     /// Passes a message about a feed to the leader of its room. An unknown feed has been closed,
-    /// and the edge has been told or soon will be, so its messages are ignored.
+    /// and the edge has been told or soon will be.
     fn on_feed(&mut self, edge: EdgeId, feed: FeedId, message: ToHost) {
-        let Some((group, slot)) = self.cx.feeds.find(edge, feed) else { return };
+        let Some((group, slot)) = self.cx.feeds.find(edge, feed) else {
+            return self.on_refused_feed(Feed { edge, id: feed }, &message);
+        };
         if let ToHost::Act { seat, action, .. } = &message
             && let Some(leader) = self.replicas.leader(group)
             && leader.inbox.keep(Feed { edge, id: feed }, slot, *seat, action)

@@ -65,11 +65,14 @@ impl Host {
                 {
                     sealed.on_archived(room, cx);
                 }
+                if ok {
+                    self.unknown_matches.on_archived(room);
+                }
             }
             Done::ArchiveAnswered { room, term, answer } => {
                 cx.pending.finish_archiving(room);
                 if cx.cell.is_sealed(room.group()) {
-                    self.sealed_in_archive.insert(room, (answer, cx.now));
+                    self.unknown_matches.on_archive_answer(room, answer, cx.now);
                 } else if let Some(Replica::Active(group)) = self.replicas.wake(room.group())
                     && group.consensus.term() == term
                     && let Some(mut leading) = group.leading(cx)

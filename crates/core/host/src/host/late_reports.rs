@@ -106,9 +106,9 @@ impl Host {
     /// Starts the repair of a segment that a scan could not read. If the damage is news, the room's
     /// later segments are read too, so that all the damaged ones are repaired together.
     fn repair_from(&mut self, room: MatchId, number: SegmentNumber) {
-        let was_missing = self.cx.segments.missing();
+        let was_missing = self.cx.segments.missing(&self.cx.cell);
         self.on_segment_damaged(SegmentId { group: room.group(), number });
-        if self.cx.segments.missing() > was_missing {
+        if self.cx.segments.missing(&self.cx.cell) > was_missing {
             cov_mark::hit!(report_scan_probes_for_more_damage);
             let unread = self.segments_after(room, number);
             self.cx.pending.probe(room, &unread, &mut self.cx.out);

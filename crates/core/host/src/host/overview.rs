@@ -135,7 +135,7 @@ impl Host {
             && cx.cell.has_seen_its_key_group_led()
             && cx.cell.is_connected(cx.now)
             && !cx.draining;
-        let segments_missing = cx.segments.missing() as u32;
+        let segments_missing = cx.segments.missing(&cx.cell) as u32;
         Overview {
             ready,
             awaits_init: self.awaits_init(),

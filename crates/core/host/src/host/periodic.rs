@@ -12,8 +12,7 @@ use crate::raft::members::REPLICAS;
 use crate::storage::doubt::Loss;
 use crate::wire::PeerMessage;
 use ironfield_core_room::Sequencer;
-use ironfield_protocol::NodeId;
-use ironfield_protocol::Time;
+use ironfield_protocol::{GroupId, NodeId, Time};
 use std::time::Duration;
 
 const TIDY_EVERY: Duration = Duration::from_secs(1);
@@ -67,6 +66,7 @@ impl Host {
             self.note_partings();
             self.broadcast_register();
             self.share_tombstones();
+            self.unknown_matches.tick(&mut self.cx);
             self.tidy_disk();
         }
     }
@@ -91,7 +91,7 @@ impl Host {
             rooms_followed: 0,
             rooms_unarchived: 0,
             rooms_on_hold: 0,
-            segments_missing: cx.segments.missing() as u64,
+            segments_missing: cx.segments.missing(&cx.cell) as u64,
             snapshot_cache_bytes: cx.snapshots.bytes() as u64,
             ..cx.stats
         };
@@ -210,8 +210,11 @@ impl Host {
 
         if cx.now >= self.periodic.next_orphan_sweep && cx.cell.knows_every_group(cx.now) {
             self.periodic.next_orphan_sweep = cx.now + ORPHANS_KEPT_FOR;
-            for id in cx.segments.groups().into_iter().filter(|&id| self.replicas.get(id).is_none())
-            {
+            // A sealed replica elsewhere may yet need these files.
+            let is_orphan = |&id: &GroupId| {
+                self.replicas.get(id).is_none() && cx.cell.sealed_replica(cx.now, id).is_none()
+            };
+            for id in cx.segments.groups().into_iter().filter(is_orphan) {
                 cov_mark::hit!(orphaned_segments_swept);
                 cx.segments.delete(id, &mut cx.out, |_| true);
             }

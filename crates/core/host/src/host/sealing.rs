@@ -10,15 +10,10 @@ use crate::host::periodic::ORPHANS_KEPT_FOR;
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::ids::EdgeId;
-use crate::interface::InArchive;
 use crate::wire::PeerMessage;
 use ironfield_protocol::format::Needs;
-use ironfield_protocol::upstream::{FeedCloseReason, ToEdge};
+use ironfield_protocol::upstream::{FeedCloseReason, ToEdge, ToHost, Urgency};
 use ironfield_protocol::{GroupId, MatchId, TurnNumber};
-use std::time::Duration;
-
-/// For how long the archive's answer about a sealed group's match serves for its clients.
-const ARCHIVE_ANSWER_KEPT_FOR: Duration = Duration::from_secs(30);
 
 impl Host {
     /// Seals a group whose replica here has stopped, unless it has had a leader since the term `as_of`.
@@ -75,8 +70,8 @@ impl Host {
         tracing::warn!(group = %id, "the group is sealed, so its live matches are cut off");
         let Some(log) = log else {
             // The replica that has a log may find its own copies damaged when it archives them.
-            let sound = cx.segments.sound(id);
-            return self.drop_replica_but_for(id, &sound);
+            let files = cx.segments.files(id);
+            return self.drop_replica_but_for(id, &files);
         };
         cx.transfers.release(id);
         match Sealed::new(id, log, cx) {
@@ -128,35 +123,44 @@ impl Host {
         }
     }
 
-    pub(super) fn open_sealed_feed(&mut self, feed: Feed, room: MatchId, from: Option<TurnNumber>) {
+    pub(super) fn open_sealed_feed(
+        &mut self,
+        feed: Feed,
+        room: MatchId,
+        from: Option<TurnNumber>,
+        urgency: Urgency,
+    ) {
+        if let Some(Replica::Sealed(sealed)) = self.replicas.wake(room.group()) {
+            sealed.last_turns.on_open(feed, room);
+        }
         let refusal = self.refuse_for_sealed(room.group(), Some(room));
         let sealed = self.replicas.get(room.group()).and_then(Replica::sealed);
         // A client is told only once how many turns were kept.
         let state = sealed.filter(|it| !it.must_defer(&self.cx)).map(|it| &it.state);
         let why = match (state.filter(|state| state.find(room).is_ok()), refusal) {
             (Some(state), _) => return ended_feeds::open(feed, room, from, state, &mut self.cx),
-            (_, Refusal::NoSuchMatch) => return self.refuse_feed_of_unknown_match(feed, room),
+            (_, Refusal::NoSuchMatch) => {
+                return self.unknown_matches.refuse(feed, room, urgency, &mut self.cx);
+            }
             (_, Refusal::Archived) => FeedCloseReason::NoSuchMatch,
             _ => FeedCloseReason::NotLeader { hint: None },
         };
         self.cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why });
     }
 
-    /// Answers for a sealed group's match that no replica knows. Its client has a ticket, so it was created, and
-    /// has been cut off with no turns unless the archive has it.
-    fn refuse_feed_of_unknown_match(&mut self, Feed { edge, id: feed }: Feed, room: MatchId) {
-        let cx = &mut self.cx;
-        self.sealed_in_archive.retain(|_, &mut (_, at)| cx.now - at < ARCHIVE_ANSWER_KEPT_FOR);
-        let in_archive = self.sealed_in_archive.get(&room).map_or(InArchive::Unknown, |it| it.0);
-        let answer = match (in_archive, Needs::met_by(cx.out.edge_format(edge))) {
-            (InArchive::Unknown | InArchive::Unlikely, _) => {
-                cx.ask_archive(room, rank(0));
-                ToEdge::Closed { feed, why: FeedCloseReason::NotLeader { hint: None } }
+    /// Takes a message about a feed that is not open. A sealed replica may have refused it, and want its claim.
+    pub(super) fn on_refused_feed(&mut self, feed: Feed, message: &ToHost) {
+        for &id in &self.cx.cell.register.sealed {
+            if self
+                .replicas
+                .get(id)
+                .and_then(Replica::sealed)
+                .is_some_and(|it| it.last_turns.hears(feed))
+                && let Some(Replica::Sealed(sealed)) = self.replicas.wake(id)
+            {
+                sealed.last_turns.on_feed(feed, message, &sealed.state);
             }
-            (InArchive::No, Some(needs)) => ToEdge::CutOff { needs, feed, turns: 0 },
-            _ => ToEdge::Closed { feed, why: FeedCloseReason::NoSuchMatch },
-        };
-        cx.out.edge(edge, &answer);
+        }
     }
 }
 

@@ -3,8 +3,8 @@
 use crate::api::call::{CallId, Refusal};
 use crate::context::Context;
 use crate::host::replicas::Replicas;
+use crate::host::unknown_matches::UnknownMatches;
 use crate::ids::BatchNumber;
-use crate::interface::InArchive;
 use crate::raft::position::Position;
 use ironfield_protocol::{FoundingId, GroupId, MatchId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -22,8 +22,7 @@ pub struct Host {
     pub(super) tombstones_last_shared: u64,
     /// How many sealed groups the register named when this host last looked.
     pub(super) seals_seen: usize,
-    /// What the archive has said of matches that those groups do not know, and when.
-    pub(super) sealed_in_archive: BTreeMap<MatchId, (InArchive, Time)>,
+    pub(super) unknown_matches: UnknownMatches,
     pub(super) periodic: PeriodicTasks,
     pub(super) logged_matches: LoggedMatches,
     pub(super) unsaved_orders: Vec<UnsavedOrder>,

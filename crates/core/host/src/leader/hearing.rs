@@ -47,6 +47,9 @@ pub struct Hearing {
     /// The archive's last answer about the match, and when to ask if that was not final.
     in_archive: Option<InArchive>,
     ask_archive_at: Time,
+    needs_the_archive: bool,
+    /// Since when a seat has been back, and only a silent host could say that the match has not ended.
+    awaits_a_host_since: Option<Time>,
     pub is_decided: bool,
 }
 
@@ -62,6 +65,8 @@ impl Hearing {
             ahead_at: None,
             in_archive: None,
             ask_archive_at: now,
+            needs_the_archive: false,
+            awaits_a_host_since: None,
             is_decided: false,
         }
     }
@@ -77,15 +82,20 @@ impl Hearing {
 
     /// Whether the archive's answer is needed, and it has been unreadable.
     pub fn waits_for_archive(&self) -> bool {
-        self.needs_the_archive() && self.in_archive.is_some()
+        self.needs_the_archive && self.in_archive.is_some()
     }
 
-    fn needs_the_archive(&self) -> bool {
-        // The other copies may have gone back to backups too, so it also takes a player who knows of no end.
-        if self.in_archive == Some(InArchive::Unlikely) && !self.claims.attached.is_empty() {
-            return false;
+    /// Whether the match may have ended in a history that is lost, for all that its seats and the archive have said.
+    fn may_have_ended(&self, room: &Room, has_heard_all: bool) -> bool {
+        // A player who joins afresh may have seen the end, and is at the end of a lobby's log all the same.
+        let is_confirmed =
+            !self.claims.confirming.is_empty() && (room.has_started() || has_heard_all);
+        match self.in_archive {
+            Some(InArchive::No) => false,
+            // The other copies may have gone back to backups too.
+            Some(InArchive::Unlikely) if has_heard_all => false,
+            _ => !is_confirmed,
         }
-        self.claims.confirming.is_empty() && self.in_archive != Some(InArchive::No)
     }
 
     /// Adds the time since the last call to what is logged, and returns whether the total should be.
@@ -107,6 +117,7 @@ impl Hearing {
     /// What becomes of the room, if that can be said by now.
     pub fn verdict(&mut self, now: Time, room: &Room, held: &Held) -> Option<Verdict> {
         let has_heard_all = self.claims.attached.covers(room.seats_to_hear());
+        self.needs_the_archive = self.may_have_ended(room, has_heard_all);
         if self.in_archive == Some(InArchive::Yes) {
             return Some(Verdict::Release);
         }
@@ -121,6 +132,15 @@ impl Hearing {
         if is_unconfirmed && is_overdue && !has_heard_all && !room.may_be_deserted() {
             return Some(Verdict::CutOff(CutOffReason::Unconfirmed));
         }
+        // Players must not wait for ever for a dead host. If it has a result, that outranks the cut-off.
+        let awaits_a_host = self.needs_the_archive && self.in_archive == Some(InArchive::Unlikely);
+        if awaits_a_host
+            && !self.claims.attached.is_empty()
+            && now - *self.awaits_a_host_since.get_or_insert(now) >= OBJECTIONS_WITHIN
+            && is_overdue
+        {
+            return Some(Verdict::CutOff(CutOffReason::Unconfirmed));
+        }
         let has_waited = match is_unconfirmed {
             true => is_overdue,
             false => {
@@ -129,7 +149,7 @@ impl Hearing {
             }
         };
         // Nobody returns to a match that has ended, so an old backup could end it again.
-        ((has_heard_all || has_waited) && !self.needs_the_archive()).then_some(Verdict::PlayOn)
+        ((has_heard_all || has_waited) && !self.needs_the_archive).then_some(Verdict::PlayOn)
     }
 }
 

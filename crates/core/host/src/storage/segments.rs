@@ -196,8 +196,11 @@ impl Segments {
         }
     }
 
-    pub fn missing(&self) -> usize {
-        self.missing.len()
+    /// How many segments this host lacks, besides those that a sealed group has given up.
+    pub fn missing(&self, cell: &Cell) -> usize {
+        let is_done_without =
+            |id: &&SegmentId| cell.is_sealed(id.group) && self.missing.contains_key(id);
+        self.missing.len() - self.given_up.iter().filter(is_done_without).count()
     }
 
     /// The segments that this host has given up hope of, though it goes on asking.
@@ -210,9 +213,10 @@ impl Segments {
         self.present.contains(&id)
     }
 
-    /// The group's segments that are on this disk, and are not known to be damaged.
-    pub fn sound(&self, group: GroupId) -> Vec<SegmentNumber> {
-        self.present.range(all_of(group)).map(|id| id.number).collect()
+    /// The group's segments that are on this disk, whether or not they can be read.
+    pub fn files(&self, group: GroupId) -> Vec<SegmentNumber> {
+        let files = self.present.range(all_of(group)).chain(self.damaged.range(all_of(group)));
+        files.map(|id| id.number).collect()
     }
 
     /// Whether no running host has the segment whole, or can put it together.
@@ -392,15 +396,17 @@ impl Segments {
         changed
     }
 
-    /// Has the files of the group's lost segments read again, and returns whether this disk has any.
+    /// Has the files of the group's lost segments read again, and returns whether any is yet to be given up.
     pub fn verify_lost(&mut self, group: GroupId) -> bool {
         let files = self.damaged.range(all_of(group)).copied();
-        let lost =
-            Vec::from_iter(files.filter(|&id| self.is_lost(id) && !self.given_up.contains(&id)));
-        if self.to_verify.is_empty() {
-            self.to_verify.extend(&lost);
-        }
-        !lost.is_empty()
+        let lost = Vec::from_iter(files.filter(|&id| self.is_lost(id)));
+        self.to_verify.retain(|id| !lost.contains(id));
+        self.to_verify.extend(&lost);
+        lost.iter().any(|id| !self.given_up.contains(id))
+    }
+
+    pub fn is_given_up(&self, id: SegmentId) -> bool {
+        self.given_up.contains(&id)
     }
 
     pub fn given_up(&self, group: GroupId) -> BTreeSet<SegmentNumber> {
@@ -533,10 +539,13 @@ impl Segments {
         id: SegmentId,
         to: NodeId,
         lack: impl FnOnce() -> Lack,
+        cell: &Cell,
         out: &mut Outbox,
     ) {
         let is_sought = self.missing.contains_key(&id);
-        let has_pieces = self.present.contains(&id) || is_sought && self.damaged.contains(&id);
+        let may_be_the_last = is_sought || cell.is_sealed(id.group);
+        let has_pieces =
+            self.present.contains(&id) || may_be_the_last && self.damaged.contains(&id);
         let is_installing = matches!(self.fetches.get(&id), Some(Fetch::Installing));
         if is_sought && self.is_storing(id) && !is_installing {
             // It is being written from this host's own entries.

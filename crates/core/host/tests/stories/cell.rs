@@ -100,6 +100,9 @@ pub struct Cell {
     /// Whether one folder of the archive is out of reach.
     pub archive_lacks_a_host: bool,
     pub archived: BTreeSet<MatchId>,
+    /// Those of them that came with their turns.
+    pub replays: BTreeSet<MatchId>,
+    pub deleted: BTreeSet<(NodeId, SegmentId)>,
     pub evidence: BTreeSet<EvidenceId>,
     /// The turns of each prefix that was archived, in order. Those of the watched match are checked.
     pub prefixes: Vec<(MatchId, u32)>,
@@ -613,7 +616,10 @@ impl Cell {
                 segments.entry(id).and_modify(|it| it.retain(|block| rooms.contains(&block.room)));
                 return;
             }
-            Job::DeleteSegment(id) => return drop(segments.remove(&id)),
+            Job::DeleteSegment(id) => {
+                self.deleted.insert((host, id));
+                return drop(segments.remove(&id));
+            }
             Job::Archive(recording) => {
                 let (room, ok) = (recording.status.id, !self.archive_is_down);
                 let Recording { status, segments: numbers, tail } = *recording;
@@ -642,6 +648,7 @@ impl Cell {
                     self.prefixes.push((room, cut_off.turns));
                 }
                 self.archived.extend(ok.then_some(room));
+                self.replays.extend((ok && !status.turns_lost).then_some(room));
                 Done::Archived { room, ok }
             }
             Job::AskArchive { room, term, .. } => {

@@ -840,6 +840,55 @@ fn one_silent_folder_stops_no_match_to_which_players_return() {
     story.assert_goes_on_within(1);
 }
 
+/// A paused match has ended since the backups, and a dead host has the only copy of its result.
+fn with_a_result_out_of_reach() -> Story {
+    let mut story = Story::paused();
+    let backups = story.cell.disks.clone();
+    story.call(Call::End(story.id)).unwrap();
+    story.cell.run_ms(2000);
+    assert!(story.cell.archived.remove(&story.id));
+    story.cell.archive_lacks_a_host = true;
+    story.restore(backups);
+    story
+}
+
+#[test]
+fn a_player_who_joins_afresh_does_not_revive_a_match_whose_result_is_on_a_dead_host() {
+    for does_the_host_return in [false, true] {
+        let mut story = with_a_result_out_of_reach();
+        story.attach(0, None, None);
+        story.assert_held_for(590);
+        if does_the_host_return {
+            story.cell.archived.insert(story.id);
+            story.cell.idle_s(2);
+            assert_eq!(story.call(Call::Inspect(story.id)), Err(Refusal::Archived));
+        } else {
+            assert_eq!(story.cut_off_within(12).reason, CutOffReason::Unconfirmed);
+        }
+    }
+}
+
+#[test]
+fn one_player_does_not_start_a_lobby_again_whose_result_may_be_on_a_dead_host() {
+    let mut story = Story::unstarted();
+    story.cell.archive_lacks_a_host = true;
+    story.cut_power();
+    story.attach(0, Some(0), None);
+    story.assert_held_for(500);
+    story.cell.archive_lacks_a_host = false;
+    story.assert_goes_on_within(2);
+}
+
+/// A known issue. The hosts see the same in `one_silent_folder_stops_no_match_to_which_players_return`.
+#[test]
+#[should_panic(expected = "an ended match goes on")]
+fn a_match_whose_result_is_on_a_dead_host_is_not_revived_though_every_seat_joins_afresh() {
+    let mut story = with_a_result_out_of_reach();
+    (0..3).for_each(|seat| story.attach(seat, None, None));
+    story.cell.idle_s(2);
+    assert!(story.status().held, "an ended match goes on");
+}
+
 #[test]
 fn a_seat_that_comes_with_lost_turns_after_the_hold_is_sent_away_and_named_in_the_status() {
     for late_by_s in [1, 7] {

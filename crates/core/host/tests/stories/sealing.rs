@@ -5,8 +5,9 @@ use crate::cell::{Cell, DISBAND_AFTER_MS, Disk, create_call};
 use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::format::Format;
+use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
-use ironfield_protocol::{Digest, MatchId, MatchSpec, NodeId, Seat, frame};
+use ironfield_protocol::{Digest, Link, MatchId, MatchSpec, NodeId, Seat, frame};
 
 /// Has one of `hosts` seal the match's group, and returns how many of its turns are kept.
 pub fn seal(cell: &mut Cell, hosts: &[NodeId], id: MatchId) -> u32 {
@@ -356,6 +357,7 @@ fn a_sealed_replica_fetches_a_segment_from_another_and_gives_up_only_one_that_is
         cell.stop(b);
         cell.run_ms(1000);
         [a, c].into_iter().for_each(|host| cell.stop(host));
+        let segments = Vec::from_iter(cell.disks[&c].segments.keys().copied());
         for host in [c].into_iter().chain(is_on_no_disk.then_some(b)) {
             cell.disks.get_mut(&host).unwrap().segments.pop_first();
         }
@@ -367,7 +369,9 @@ fn a_sealed_replica_fetches_a_segment_from_another_and_gives_up_only_one_that_is
         cell.run_ms(20_000);
         assert!(kept(&cell, id).is_some() && cell.overview(c).sealed_matches.is_empty());
         assert_eq!(cell.stats(c).segments_missing, 0);
-        assert_eq!(cell.disks[&c].segments.is_empty(), is_on_no_disk);
+        let left = &cell.disks[&c].segments;
+        assert_eq!(!left.contains_key(&segments[0]), is_on_no_disk);
+        assert!(segments[1..].iter().all(|it| left.contains_key(it)), "sound turns were deleted");
     }
 }
 
@@ -387,6 +391,80 @@ fn a_seal_gives_up_no_segment_for_read_errors_that_pass() {
     cell.run_ms(5000);
     assert!(kept(&cell, id).is_some() && cell.stats(c).segments_missing == 0);
     assert!(!cell.disks[&c].segments.is_empty());
+}
+
+/// The unreadable files are on the host with the last log, or on one that has lost its own.
+#[test]
+fn a_seal_keeps_files_that_it_cannot_read_and_archives_their_turns_once_it_can() {
+    for has_the_log in [true, false] {
+        let mut cell = Cell::configured(3, |config| config.linger = crate::ms(1000));
+        let (id, hosts @ [a, b, c]) = cell.play();
+        cell.run_ms(10_000);
+        cell.disks.insert(a, Disk::default());
+        cell.disks.get_mut(&b).unwrap().batches.clear();
+        let (holder, other) = if has_the_log { (c, b) } else { (b, c) };
+        cell.disks.get_mut(&other).unwrap().segments.clear();
+        hosts.into_iter().for_each(|host| cell.restart(host));
+        let files = std::mem::take(&mut cell.disks.get_mut(&holder).unwrap().segments);
+        cell.run_ms(5000);
+        cell.call(c, Call::AcceptDamage(id.group())).unwrap();
+        cell.run_ms(40_000);
+        assert_eq!((cell.prefixes.len(), cell.replays.len()), (1, 0));
+        assert_eq!((cell.stats(c).segments_missing, cell.overview(c).segments_missing), (0, 0));
+
+        cell.call(c, Call::Drain(true)).unwrap();
+        cell.idle_s(1500);
+        assert!(files.keys().all(|&it| !cell.deleted.contains(&(holder, it))), "it was deleted");
+        cell.disks.get_mut(&holder).unwrap().segments.extend(files);
+        cell.idle_s(30);
+        assert_eq!((cell.prefixes.len(), &cell.replays), (2, &[id].into()));
+        assert!(cell.disks[&c].segments.is_empty(), "the replica has stayed");
+    }
+}
+
+/// Seals a group at the one host that has missed a match's creation.
+fn with_an_unknown_match() -> (Cell, MatchId, NodeId) {
+    let mut cell = Cell::new(3);
+    let (first, [a, b, c]) = cell.play();
+    cell.stop(c);
+    let Ok(Reply::Id(id)) = cell.call(a, Call::Allocate) else { panic!("no id") };
+    cell.call(a, create_call(id, MatchSpec::default())).unwrap();
+    [a, b].into_iter().for_each(|host| cell.stop(host));
+    cell.start(c);
+    accept_losses(&mut cell, c, &[a, b]);
+    seal(&mut cell, &[c], first);
+    (cell, id, c)
+}
+
+/// A known issue. No disk or process has its id.
+#[test]
+#[should_panic(expected = "the feed has no word of it")]
+fn a_match_that_no_remaining_disk_knows_reaches_the_archive_though_no_player_comes() {
+    let (mut cell, id, _) = with_an_unknown_match();
+    cell.idle_s(60);
+    assert_eq!(kept(&cell, id), Some(0), "the feed has no word of it");
+}
+
+#[test]
+fn a_match_that_no_remaining_disk_knows_reaches_the_archive_as_cut_off_once_a_player_comes() {
+    let (mut cell, id, c) = with_an_unknown_match();
+    let open = |cell: &mut Cell, urgency| {
+        cell.cut_offs.clear();
+        cell.tell(c, &ToHost::Open { feed: FeedId(1000), match_id: id, from: Some(5), urgency });
+        cell.run_ms(1000);
+    };
+    // An origin signs its own tickets, so a spectator's proves nothing.
+    (0..2).for_each(|_| open(&mut cell, Urgency::Spectator));
+    assert_eq!(kept(&cell, id), None);
+
+    cell.archive_is_down = true;
+    open(&mut cell, Urgency::Player);
+    cell.idle_s(60);
+    cell.archive_is_down = false;
+    cell.idle_s(60);
+    assert_eq!(kept(&cell, id), Some(0), "the feed has no word of it");
+    (0..2).for_each(|_| open(&mut cell, Urgency::Player));
+    assert_eq!((&cell.cut_offs[..], cell.prefixes.len()), (&[0][..], 2));
 }
 
 /// Seals the group at `last`, which has its only log and has yet to find that its first segment is gone.
@@ -552,7 +630,72 @@ fn a_sealed_replica_offers_every_segment_that_it_has_as_entries() {
     assert!(cell.disks[&c].segments.get(&segment) == cell.disks[&a].segments.get(&segment));
 }
 
-/// A known issue. The disk is the same if the leader died before it had saved that turn, and another took its place.
+/// Seals the group, while seats come back with these last turns and links. Returns how many turns are kept.
+fn seal_before(cell: &mut Cell, host: NodeId, id: MatchId, claims: &[(u8, u32, Link)]) -> u32 {
+    cell.call(host, Call::AcceptDamage(id.group())).unwrap();
+    cell.run_ms(500);
+    for &(seat, next_turn, link) in claims {
+        cell.open(host);
+        let (feed, seat, next_turn, link) = (cell.feed(), Seat(seat), Some(next_turn), Some(link));
+        let (conn, epoch, generation, login) = Default::default();
+        let attach = ToHost::Attach { feed, seat, conn, epoch, generation, next_turn, link, login };
+        cell.tell(host, &attach);
+    }
+    cell.run_ms(3000);
+    cell.open(host);
+    cell.run_ms(10);
+    let [(_, kept)] = cell.prefixes[..] else { panic!("{:?}", cell.prefixes) };
+    assert!(!cell.cut_offs.is_empty() && cell.cut_offs.iter().all(|&told| told == kept));
+    kept
+}
+
+fn link_before(cell: &Cell, next_turn: u32) -> Link {
+    Turn::parse(&cell.turns[next_turn as usize - 1].1).unwrap().link()
+}
+
+#[test]
+fn a_seal_keeps_the_last_turn_of_the_remaining_disk_if_two_seats_had_it_and_none_had_another() {
+    for (seats, is_disputed, is_kept) in
+        [([0, 1], false, true), ([0, 0], false, false), ([0, 1], true, false)]
+    {
+        let mut cell = Cell::new(3);
+        let (id, [a, b, c]) = cell.play();
+        [a, b].into_iter().for_each(|host| cell.stop(host));
+        cell.start(c);
+        accept_losses(&mut cell, c, &[a, b]);
+        let had = cell.turns.len() as u32;
+        let mut claims = Vec::from(seats.map(|seat| (seat, had, link_before(&cell, had))));
+        claims.extend(is_disputed.then_some((1, had, Link([7; 8]))));
+        assert_eq!(seal_before(&mut cell, c, id, &claims), had - u32::from(!is_kept));
+    }
+}
+
+#[test]
+fn seats_that_had_as_many_turns_as_a_deposed_leader_do_not_have_its_turns_kept() {
+    let mut cell = Cell::new(3);
+    let (id, [a, b, c]) = cell.play();
+    let (feed, seat) = (cell.feed(), Seat(0));
+    act(&mut cell, a, b"saved");
+    cell.tell(a, &ToHost::Act { feed, seat, action: Action::Ready });
+    cell.run_ms(1050);
+    cell.cut_off.insert(a);
+    let shared = cell.turns.len() as u32;
+    cell.tell(
+        a,
+        &ToHost::Act { feed, seat, action: Action::Input { seq: 5000, payload: b"never saved" } },
+    );
+    assert_turns_flow(&mut cell);
+    [b, c].into_iter().for_each(|host| cell.stop(host));
+    cell.cut_off.clear();
+    cell.start(a);
+    accept_losses(&mut cell, a, &[b, c]);
+    let claims = [0, 1].map(|seat| (seat, shared + 1, link_before(&cell, shared + 1)));
+    let kept = seal_before(&mut cell, a, id, &claims);
+    assert!(kept <= shared, "{kept} turns are kept, of which {shared} were saved");
+}
+
+/// A known issue. With no player back, the disk is the same if the leader died before it had saved that turn, and
+/// another took its place.
 #[test]
 #[should_panic(expected = "a turn that was delivered is not kept")]
 fn a_seal_keeps_the_last_turn_that_the_remaining_disk_has() {

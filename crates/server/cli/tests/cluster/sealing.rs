@@ -1,6 +1,6 @@
 //! A group that may have lost a saved turn is sealed by an operator, and its matches are cut off.
 
-use crate::damage::{admin, has_problem};
+use crate::damage::{admin, first_segment, has_problem};
 use crate::harness::{Bot, COMPACT_OFTEN, Cell, Match, ask, until};
 use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
@@ -110,6 +110,38 @@ fn two_wiped_disks_cut_off_every_match_of_a_busy_cell_which_then_plays_new_ones(
     }
     cell.await_health();
     cell.play().finish();
+}
+
+#[test]
+fn a_sealed_match_gets_its_replay_once_its_last_segment_can_be_read_again() {
+    let cell = Cell::start(3, &[COMPACT_OFTEN]);
+    let (game, hosts) = (cell.play(), cell.hosts());
+    let segments = || {
+        let mut files = disk::files(&cell.data(hosts[0]).join("segments"));
+        files.retain(|it| it.to_string_lossy().contains(&game.id.group().to_string()));
+        files.len()
+    };
+    until("the log can no longer make the first segment", || segments() > 4);
+    for &host in &hosts[1..] {
+        cell.cluster.kill(host);
+        disk::wipe(&cell.data(host)).unwrap();
+    }
+    let (file, _) = first_segment(&cell, hosts[0], game.id).unwrap();
+    let aside = cell.dir.path().join("aside");
+    std::fs::rename(&file, &aside).unwrap();
+    cell.restart(&hosts[1..]);
+    until("they have stopped", || {
+        has_problem(&cell, &format!("accept-damage {}", game.id.group()))
+    });
+    seal_all(&cell, hosts[0]);
+    // It is read again for this long, which would use up most of the next wait.
+    std::thread::sleep(std::time::Duration::from_secs(20));
+    let has_lost_turns = || cell.api.inspect(game.id).ok().map(|it| it.turns_lost);
+    until("it is archived without its turns", || has_lost_turns() == Some(true));
+
+    std::fs::rename(&aside, &file).unwrap();
+    until("its turns are back", || has_lost_turns() == Some(false));
+    assert!(check_prefix(&cell, &game).1 > 0);
 }
 
 /// One host is dead, and the operator names the other by mistake while that reboots.

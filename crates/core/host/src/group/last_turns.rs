@@ -1,0 +1,115 @@
+//! The turns at the end of a sealed replica's log, which it does not know to be committed.
+//!
+//! They may be a deposed leader's. But players get only committed turns, so those who return can show that they
+//! had these very ones. A lone cheat could work out the link of a turn that it never had, so it takes two seats.
+
+use crate::feeds::Feed;
+use crate::group::command::{self, Command, Slot};
+use crate::group::state::State;
+use bytes::Bytes;
+use ironfield_protocol::upstream::ToHost;
+use ironfield_protocol::{Link, MatchId, Seat, TurnNumber};
+use std::collections::BTreeMap;
+
+const WITNESSES_NEEDED: usize = 2;
+
+/// How many turns the players of each room have shown to be committed.
+pub type Witnessed = BTreeMap<Slot, TurnNumber>;
+
+#[derive(Default)]
+pub struct LastTurns {
+    rooms: BTreeMap<MatchId, InDoubt>,
+    /// The feeds of those rooms that edges have asked for. The claims of their players follow at once.
+    feeds: BTreeMap<Feed, MatchId>,
+}
+
+/// One room's turns from `first` on.
+struct InDoubt {
+    slot: Slot,
+    first: TurnNumber,
+    links: Vec<Link>,
+    /// A turn with `Ended` is left out, since a result has more in it than a link can confirm.
+    kept_max: TurnNumber,
+    /// How many turns each seat has shown that it had.
+    had: BTreeMap<Seat, TurnNumber>,
+    /// Whether a seat has had another turn in the place of one of these.
+    is_disputed: bool,
+}
+
+impl LastTurns {
+    /// The turns that the `whole` log has, and its `committed` part lacks.
+    pub fn between(committed: &State, whole: &State) -> LastTurns {
+        let live = committed.rooms().filter(|(_, it)| it.may_go_on() && !it.loading);
+        let rooms = live.filter_map(|(slot, hosted)| {
+            let (later, first) =
+                (whole.get(slot).filter(|it| it.id == hosted.id)?, hosted.room.turns());
+            let mut links = whole.turns(later).last_links();
+            let count = later.room.turns().checked_sub(first).filter(|&count| count > 0)?;
+            let links = links.split_off(links.len().checked_sub(count as usize)?);
+            let kept_max = later.room.turns() - TurnNumber::from(later.room.is_ended());
+            let (had, is_disputed) = Default::default();
+            Some((hosted.id, InDoubt { slot, first, links, kept_max, had, is_disputed }))
+        });
+        LastTurns { rooms: rooms.collect(), feeds: BTreeMap::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rooms.is_empty()
+    }
+
+    pub fn on_open(&mut self, feed: Feed, room: MatchId) {
+        if self.rooms.contains_key(&room) {
+            self.feeds.insert(feed, room);
+        }
+    }
+
+    pub fn hears(&self, feed: Feed) -> bool {
+        self.feeds.contains_key(&feed)
+    }
+
+    /// Notes the claim of a seat that attaches.
+    pub fn on_feed(&mut self, feed: Feed, message: &ToHost, state: &State) {
+        if let &ToHost::Attach { seat, generation, next_turn: Some(next), link: Some(link), .. } =
+            message
+            && let Some(&id) = self.feeds.get(&feed)
+            && state.find(id).is_ok_and(|(_, it)| {
+                seat.0 < it.room.spec().seats && generation >= it.room.pass_generation(seat)
+            })
+            && let Some(room) = self.rooms.get_mut(&id)
+            && let Some(&ours) =
+                next.checked_sub(room.first + 1).and_then(|at| room.links.get(at as usize))
+        {
+            room.is_disputed |= link != ours;
+            room.had.insert(seat, next);
+        }
+    }
+
+    pub fn witnessed(self) -> Witnessed {
+        let undisputed = self.rooms.into_values().filter(|it| !it.is_disputed);
+        let witnessed = undisputed.filter_map(|room| {
+            let mut had = Vec::from_iter(room.had.into_values());
+            had.sort_unstable();
+            Some((room.slot, room.kept_max.min(*had.iter().nth_back(WITNESSES_NEEDED - 1)?)))
+        });
+        witnessed.collect()
+    }
+}
+
+/// Applies those of an entry's records that lead up to `witnessed` turns.
+pub fn apply(mut records: &[u8], witnessed: &Witnessed, state: &mut State) {
+    while let Ok((slot, record)) = command::take_record(&mut records) {
+        if state
+            .get(slot)
+            .zip(witnessed.get(&slot))
+            .is_some_and(|(it, &turns)| it.room.turns() < turns)
+        {
+            let mut entry = Vec::new();
+            command::put_record(&mut entry, slot, |out| {
+                out.extend(record);
+                true
+            });
+            let entry = Bytes::from(entry);
+            _ = state.apply(Command::Records(&entry), &entry, |_, _| {});
+        }
+    }
+}
