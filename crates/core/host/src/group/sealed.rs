@@ -174,6 +174,12 @@ impl Sealed {
 
     /// Reads unreadable files again, and gives their turns up for now. A match whose turns are back is archived again.
     fn seek_lost_turns(&mut self, cx: &mut Context) {
+        let is_here = |number| cx.segments.has(SegmentId { group: self.id, number });
+        let is_whole = |&room: &MatchId| {
+            self.state.find(room).is_ok_and(|(_, it)| it.history.segments().all(is_here))
+        };
+        self.unarchived
+            .extend(self.without_turns.extract_if(.., is_whole).map(|room| (room, cx.now)));
         let is_new = |it: SegmentId| it.group == self.id && !cx.segments.is_given_up(it);
         if cx.now < self.reread_at && !cx.segments.lost().any(is_new) {
             return;
@@ -186,12 +192,6 @@ impl Sealed {
         if has_reread && !cx.segments.lost().any(is_awaited) {
             cx.segments.accept_loss(self.id);
         }
-        let is_here = |number| cx.segments.has(SegmentId { group: self.id, number });
-        let is_whole = |&room: &MatchId| {
-            self.state.find(room).is_ok_and(|(_, it)| it.history.segments().all(is_here))
-        };
-        self.unarchived
-            .extend(self.without_turns.extract_if(.., is_whole).map(|room| (room, cx.now)));
     }
 
     /// Whether the replica can be dropped.
