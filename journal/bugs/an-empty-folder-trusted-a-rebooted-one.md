@@ -23,3 +23,6 @@ What is left: both holders are on backups, and at most one is known to be. That 
 ## Cost
 
 A power cut that also breaks a disk now takes one `accept-archive`, and so does a reboot while another host's folder is lost or being refilled. Until then, unknown matches and the feed's end get a 503.
+
+That stop cannot be lifted safely. Say the third host lost power first, the second was backed up at that moment, and a match then ended on the other two. Once the first is wiped and the second restored, every disk is as after one power cut that broke the first.
+`a_power_cut_that_breaks_one_disk_needs_no_order` is expected to fail, after it has shown that the order loses nothing.

@@ -12,11 +12,11 @@ Keys rest on the rule that whoever knows a cell knows all that were listed befor
 
 ## Fix
 
-A host writes all the missing records in one transaction. etcd takes 128 writes in one, so a larger league still has a moment between them.
+A host writes all the missing records in one transaction. etcd takes 128 operations in a list, so more are nested in it. One request holds 1.25 MiB of records, which is over a thousand small cells. A larger league still has a moment between requests.
 
 ## Test
 
-`an_emptied_etcd_gets_all_its_cells_back_at_once`.
+`an_emptied_etcd_gets_all_its_cells_back_at_once`, `an_emptied_etcd_gets_a_thousand_cells_back_at_once`.
 
 ## Cost
 

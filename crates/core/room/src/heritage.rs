@@ -166,8 +166,13 @@ impl Heritage {
         match self.unlisted.first_key_value() {
             _ if !self.is_named() => Ok(Vec::new()),
             Some((&seat, &turn)) => Err(HeritageError::UnknownPlayer(seat, turn)),
-            None => Ok(self.seats.iter().map(|it| it.player.clone()).collect()),
+            None => Ok(self.presumed_players()),
         }
+    }
+
+    /// The same, where a later player may stand in for one who is not known. Builds of format 2 take those.
+    pub fn presumed_players(&self) -> Vec<Option<String>> {
+        self.seats.iter().map(|it| it.player.clone()).collect()
     }
 
     fn is_named(&self) -> bool {

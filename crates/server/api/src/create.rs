@@ -65,16 +65,13 @@ impl Node {
         request: CreateMatch,
         seed: Seed,
         log: Option<&Recorded>,
+        making: Making,
     ) -> Result<Created> {
         let mut wanted = new_match(&request, log)?;
         let lifetime = passes::lifetime(request.ticket_ttl_s)?;
         wanted.key = key
             .map(|key| (Digest::of(key), fingerprint(&request, &wanted.registration, seed, log)));
         wanted.spec.seed = seed.choose(wanted.spec.seed);
-        let making = match log.is_some_and(|it| it.heritage.has_announcements) {
-            true => Making::InFormat2,
-            false => Making::Always,
-        };
         let open = wanted.registration.open_seats();
         let status = self.run_creation(wanted, making).await?;
         let status = self.preload(status, log, Loading::Ends).await?;

@@ -100,6 +100,13 @@ pub trait Cell: Sync {
     fn cut_offs(&self, host: NodeId, id: MatchId)
     -> impl Future<Output = Result<Vec<Name>>> + Send;
 
+    /// [`Store::date_of_cut_offs`](crate::Store::date_of_cut_offs).
+    fn date_of_cut_offs(
+        &self,
+        host: NodeId,
+        id: MatchId,
+    ) -> impl Future<Output = Result<u64>> + Send;
+
     /// [`Store::checksum_of`](crate::Store::checksum_of).
     fn checksum_of(
         &self,

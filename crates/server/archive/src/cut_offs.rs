@@ -5,6 +5,7 @@
 //! replaced. They are ranked when they are read.
 
 use crate::find::are_lost;
+use crate::layout::REPLAYS;
 use crate::{Archive, Blob, Cell, Keeper, Lookup, Name, Result};
 use anyhow::ensure;
 use futures_util::future::join_all;
@@ -95,6 +96,10 @@ impl Archive {
             let is_sure = is_whole && !(has_result && part == Part::Status);
             return Ok(if is_sure { of_result } else { Lookup::Unreadable });
         };
+        // Whatever outranked it may have been swept while its host was away.
+        if self.have_cut_offs_expired(cell, id, &heard).await {
+            return Ok(if is_whole { of_result } else { Lookup::Unreadable });
+        }
         // A reader that has seen a result, or a longer prefix, must not be given this one after it.
         let are_too_few = silent.len() < COPIES_NEEDED && heard.contains(&cell.me());
         if !are_too_few && !is_whole {
@@ -102,6 +107,15 @@ impl Archive {
         }
         let found = self.find_without(cell, name, spared).await?.found();
         Ok(found.map_or(Lookup::Unreadable, Lookup::Found))
+    }
+
+    /// Whether these hosts' folders are known to have no cut-off of the match that is within its retention.
+    async fn have_cut_offs_expired(&self, cell: &impl Cell, id: MatchId, hosts: &[NodeId]) -> bool {
+        let (true, Ok(cutoff)) = (self.store.is_folder(), self.cutoff(cell, REPLAYS)) else {
+            return false;
+        };
+        let dates = join_all(hosts.iter().map(|&host| cell.date_of_cut_offs(host, id))).await;
+        dates.into_iter().all(|date| date.is_ok_and(|it| it < cutoff))
     }
 
     /// Whether no host that answers has a result or a cut-off of the match, and some are silent, but too few to have all its copies.

@@ -328,6 +328,15 @@ impl Store {
         Ok(names)
     }
 
+    /// When the newest of a match's cut-offs in this folder was first archived, or 0 if it has none.
+    pub async fn date_of_cut_offs(&self, id: MatchId) -> Result<u64> {
+        let names = self.names_in(layout::CUT_OFFS, id).await?;
+        let dates = self.in_folder(move |folder| {
+            names.iter().map(|&name| folder.archived_unix_s(name)).collect::<io::Result<Vec<_>>>()
+        });
+        Ok(dates.await?.into_iter().flatten().max().unwrap_or(0))
+    }
+
     /// The forks of a match that this store has notes of.
     pub async fn forks(&self, id: MatchId) -> Result<Vec<Relative>> {
         let names = self.names_in(layout::FORKS, id).await?;

@@ -17,6 +17,12 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// By default etcd takes this many operations in a transaction and those that it is nested in, together.
+const OPERATIONS_MAX: usize = 128;
+const BRANCHES_MAX: usize = OPERATIONS_MAX / 2 - 1;
+/// The most writes that [`Etcd::compare_and_put`] takes.
+pub(crate) const WRITES_MAX: usize = BRANCHES_MAX * BRANCHES_MAX;
+
 /// A watch that hangs looks like one with nothing to say. So after about this much silence, etcd is
 /// asked apart whether anything has been written.
 const WATCH_CHECK_EVERY: Duration = Duration::from_secs(20);
@@ -137,17 +143,10 @@ impl Etcd {
     }
 
     /// Writes all the values if each key was last written at its revision, which is 0 if there is no such key.
-    /// Returns whether it did.
-    pub(crate) async fn compare_and_put(
-        &self,
-        writes: Vec<(String, u64, Vec<u8>)>,
-    ) -> Result<bool> {
-        let step = |(key, mod_revision, value): (String, _, _)| {
-            let compare = Compare { target: MOD_REVISION, key: key.clone(), mod_revision };
-            (compare, Operation { put: Put { key, value } })
-        };
-        let (compare, success) = writes.into_iter().map(step).unzip();
-        let Transacted { succeeded, .. } = self.call("KV/Txn", &Txn { compare, success }).await?;
+    /// Returns whether it did. Of more than etcd takes in one list, only the first is such a condition, and any
+    /// other whose key has been written since is left out.
+    pub(crate) async fn compare_and_put(&self, writes: Vec<Write>) -> Result<bool> {
+        let Transacted { succeeded, .. } = self.call("KV/Txn", &transaction(&writes)).await?;
         Ok(succeeded)
     }
 
@@ -179,6 +178,30 @@ impl Etcd {
         present.extend(watch.take(created)?);
         Ok((present, watch))
     }
+}
+
+/// A key, the revision at which it was last written, and its new value.
+type Write = (String, u64, Vec<u8>);
+
+fn transaction(writes: &[Write]) -> Txn {
+    if writes.len() <= OPERATIONS_MAX {
+        let step = |(key, mod_revision, value): Write| {
+            let compare = Compare { target: MOD_REVISION, key: key.clone(), mod_revision };
+            (compare, Operation { put: Some(Put { key, value }), nested: None })
+        };
+        let (compare, success) = writes.iter().cloned().map(step).unzip();
+        return Txn { compare, success };
+    }
+    let nest = |txn| Operation { put: None, nested: Some(txn) };
+    let branch = |some: &[Write]| {
+        nest(Txn {
+            compare: Vec::new(),
+            success: some.chunks(1).map(transaction).map(nest).collect(),
+        })
+    };
+    let mut root = transaction(&writes[..1]);
+    root.success.extend(writes[1..].chunks(BRANCHES_MAX).map(branch));
+    root
 }
 
 /// `prefix` ends with `/`, and `0` is the character after it.

@@ -6,8 +6,10 @@
 use crate::group::idempotency::KEY_LIFE_S;
 use ironfield_protocol::{Digest, MatchId};
 use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
 
-const MARK_BYTES: usize = 3;
+/// The last bytes of an id.
+type Mark = [u8; 3];
 
 /// For how long a group may have gone on after a backup, for its ids to be recognised.
 const BACKUP_AGE_HOURS_MAX: u32 = 31 * 24;
@@ -29,9 +31,14 @@ impl Vintage {
 
     /// The id with this vintage's mark in place of its last random bytes.
     pub fn marked(self, mut id: MatchId) -> MatchId {
-        let digest = Digest::of(&[&self.hold.to_be_bytes()[..], &self.hour.to_be_bytes()].concat());
-        *id.0.last_chunk_mut::<MARK_BYTES>().unwrap() = *digest.0.first_chunk().unwrap();
+        *id.0.last_chunk_mut().unwrap() = self.mark();
         id
+    }
+
+    fn mark(self) -> Mark {
+        cov_mark::hit!(mark_hashed);
+        let digest = Digest::of(&[&self.hold.to_be_bytes()[..], &self.hour.to_be_bytes()].concat());
+        *digest.0.first_chunk().unwrap()
     }
 
     /// Whether the id was given out since this hold, and in this hour or the one before. That is less
@@ -43,7 +50,7 @@ impl Vintage {
 
     /// The vintages in which the group has lost no match, newest first, if this is its present one and its holds
     /// have `ended` those. The last two hours before a hold are not among them.
-    pub fn whole_ones(
+    fn whole_ones(
         self,
         ended: impl DoubleEndedIterator<Item = Vintage> + Clone,
     ) -> impl Iterator<Item = Vintage> {
@@ -61,5 +68,55 @@ impl Vintage {
     pub fn is_recent_or_later(self, id: MatchId) -> bool {
         let mut hours = self.hour.saturating_sub(1)..=self.hour + BACKUP_AGE_HOURS_MAX;
         hours.any(|hour| Vintage { hour, ..self }.marked(id) == id)
+    }
+}
+
+/// The marks of a group's [whole](Vintage::whole_ones) vintages. Anybody can ask about unknown ids, so they
+/// are hashed only once in each hour and hold.
+#[derive(Default)]
+pub struct WholeMarks(RefCell<(Vec<Vintage>, Vec<Mark>)>);
+
+impl WholeMarks {
+    /// Whether the id has one of them, if the group's holds have `ended` those vintages.
+    pub fn include(
+        &self,
+        id: MatchId,
+        present: Vintage,
+        ended: impl DoubleEndedIterator<Item = Vintage> + Clone,
+    ) -> bool {
+        let (made_for, marks) = &mut *self.0.borrow_mut();
+        let history = Vec::from_iter(ended.clone().chain([present]));
+        if *made_for != history {
+            (*made_for, *marks) = (history, present.whole_ones(ended).map(Vintage::mark).collect());
+            marks.sort_unstable();
+        }
+        marks.binary_search(id.0.last_chunk().unwrap()).is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const UNMARKED: MatchId = MatchId([0; 16]);
+
+    #[test]
+    fn further_unknown_ids_cost_no_hash() {
+        let (marks, present) = (WholeMarks::default(), Vintage { hold: 0, hour: 9999 });
+        cov_mark::check_count!(mark_hashed, 2400);
+        assert!(!(0..100).any(|_| marks.include(UNMARKED, present, [].into_iter())));
+    }
+
+    #[test]
+    fn the_whole_marks_follow_the_hours_and_the_holds() {
+        let marks = WholeMarks::default();
+        let [old, last, next] = [3, 8, 9].map(|hour| Vintage { hold: 0, hour });
+        let whole = |present, ended: &[Vintage]| {
+            [old, last, next]
+                .map(|it| marks.include(it.marked(UNMARKED), present, ended.iter().copied()))
+        };
+        assert_eq!(whole(last, &[]), [true, true, false]);
+        assert_eq!(whole(next, &[]), [true; 3]);
+        assert_eq!(whole(Vintage { hold: 1, ..next }, &[next]), [true, false, false]);
     }
 }

@@ -130,6 +130,11 @@ impl Cell for Node {
         Ok(self.call_unless_too_old(&to, &CutOffsOf(id)).await?.unwrap_or_default())
     }
 
+    async fn date_of_cut_offs(&self, host: NodeId, id: MatchId) -> anyhow::Result<u64> {
+        anyhow::ensure!(self.format() >= DateOfCutOffs::SINCE, "the cell has yet to be upgraded");
+        Ok(self.call(&self.keeper(host)?, &DateOfCutOffs(id)).await?)
+    }
+
     async fn checksum_of(&self, host: NodeId, name: Name) -> anyhow::Result<Lookup<Checksum>> {
         Ok(self.call(&self.keeper(host)?, &ChecksumOf(name)).await?)
     }
@@ -280,6 +285,19 @@ impl Rpc for CutOffsOf {
 
     async fn handle(self, node: &Node) -> Result<Vec<Name>> {
         node.host()?.archive.store().cut_offs(self.0).await.map_err(failed)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct DateOfCutOffs(MatchId);
+
+impl Rpc for DateOfCutOffs {
+    const NAME: &str = "archive-date-of-cut-offs";
+    const SINCE: Format = Format(3);
+    type Response = u64;
+
+    async fn handle(self, node: &Node) -> Result<u64> {
+        node.host()?.archive.store().date_of_cut_offs(self.0).await.map_err(failed)
     }
 }
 

@@ -166,6 +166,7 @@ fn rpcs() -> Vec<Route> {
         route::<peers::ChecksumOf>(),
         route::<peers::Compare>(),
         route::<peers::CutOffsOf>(),
+        route::<peers::DateOfCutOffs>(),
         route::<peers::HearHead>(),
         route::<peers::ReportHeads>(),
         route::<peers::Locate>(),

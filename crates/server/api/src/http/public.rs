@@ -9,6 +9,7 @@ use super::scopes::ScopedRoutes;
 use crate::admin::{AdminCommand, ReadVersion};
 use crate::archive::ReadLoss;
 use crate::cluster::Scrape;
+use crate::create::Making;
 use crate::decommission::ReadProgress;
 use crate::health::{CheckHealth, GetReport};
 use crate::matches::Inspect;
@@ -188,7 +189,7 @@ async fn create(
     if json.pointer("/spec/seat_bytes_per_s").is_none() {
         request.spec.seat_bytes_per_s = MatchSpec::with_seats(request.spec.seats).seat_bytes_per_s;
     }
-    node.create(key.as_deref(), request, seed, None).await.map(created)
+    node.create(key.as_deref(), request, seed, None, Making::Always).await.map(created)
 }
 
 async fn resume(
@@ -206,13 +207,19 @@ async fn resume(
     let ResumeMatch { turns, label, start_timeout_s, cell, region, ticket_ttl_s, .. } = request;
     // The check goes on if the caller hangs up, so it takes the slot with it.
     let (log, _slot) = blocking(move || Ok((Recorded::check(file, turns, None)?, slot))).await?;
-    let (mut header, players) =
-        (log.header.clone(), log.heritage.players().map_err(Error::bad_request)?);
+    let (players, making) = match log.heritage.players().map_err(Error::bad_request) {
+        Ok(players) if log.heritage.has_announcements => (players, Making::InFormat2),
+        Ok(players) => (players, Making::Always),
+        // An older node may have made the match for an earlier try.
+        Err(why) if key.is_some() => (log.heritage.presumed_players(), Making::Never(why)),
+        Err(why) => return Err(why),
+    };
+    let mut header = log.header.clone();
     header.spec.start_timeout_s = start_timeout_s.unwrap_or(header.spec.start_timeout_s);
     let label = label.unwrap_or(header.label);
     let request =
         CreateMatch { spec: header.spec, label, players, policy, cell, region, ticket_ttl_s };
-    node.create(key.as_deref(), request, Seed::Given, Some(&log)).await.map(created)
+    node.create(key.as_deref(), request, Seed::Given, Some(&log), making).await.map(created)
 }
 
 async fn fork(

@@ -116,14 +116,65 @@ fn an_empty_folder_beside_an_earlier_copy_on_a_blank_host_waits_for_an_order() {
 
 #[test]
 fn a_blank_host_beside_whole_folders_needs_no_order() {
-    for emptied in [&["data-1"][..], &["data-1", "1"], &["data-1", "data-2"]] {
-        let root = tempfile::tempdir().unwrap();
-        let archives =
-            suffer(root.path(), Harm { emptied, is_without_reboot: true, ..Harm::default() });
-        finish(Cell::run_at_once(root.path(), archives, async |cell| {
-            until("all is well", async || cell.is_well()).await;
-        }));
+    for (emptied, is_without_reboot) in [
+        (&["data-1"][..], false),
+        (&["data-1", "data-2"], false),
+        (&["data-1"], true),
+        (&["data-1", "1"], true),
+    ] {
+        assert_no_order_is_needed(Harm { emptied, is_without_reboot, ..Harm::default() });
     }
+}
+
+fn asks_for_an_order(cell: &Cell) -> bool {
+    let mut problems = (0..3).filter_map(|it| cell.host(it).archive().problem(&cell.host(it)));
+    problems.any(|it| it.contains("has lost its archive folder") && it.contains("accept-archive"))
+}
+
+/// Fails if the cell asks for an order, but only once that has been seen to mend it.
+async fn assert_it_mends_itself(cell: &Cell) {
+    until("it is judged", async || asks_for_an_order(cell) || cell.is_well()).await;
+    let is_asked = asks_for_an_order(cell);
+    if is_asked {
+        accept_archive(cell).await;
+    }
+    let has_it = |index| cell.host(index).file("replay").exists();
+    until("every folder has the match", async || (0..3).all(has_it)).await;
+    assert!(!is_asked, "an operator is asked");
+}
+
+fn assert_no_order_is_needed(harm: Harm) {
+    let root = tempfile::tempdir().unwrap();
+    finish(Cell::run_at_once(root.path(), suffer(root.path(), harm), assert_it_mends_itself));
+}
+
+/// A known issue: see `journal/bugs/an-empty-folder-trusted-a-rebooted-one.md`.
+#[test]
+#[should_panic(expected = "an operator is asked")]
+fn a_power_cut_that_breaks_one_disk_needs_no_order() {
+    assert_no_order_is_needed(Harm { emptied: &["data-1", "1"], ..Harm::default() });
+}
+
+/// A known issue. It may have served the only copy of a match since its return.
+#[test]
+#[should_panic(expected = "an operator is asked")]
+fn a_lost_host_that_is_wiped_just_after_its_return_needs_no_further_order() {
+    let root = tempfile::tempdir().unwrap();
+    let root = root.path();
+    let archives = suffer(root, Harm { is_without_reboot: true, ..Harm::default() });
+    finish(async {
+        archives[0].write_off(&[NodeId(1), NodeId(7)], &[], 1).await.unwrap();
+        Cell::run_at_once(root, archives, async |cell| {
+            // So it cannot find its objects on the others.
+            cell.silent.lock().unwrap().insert(2);
+            let record = || fs::read_to_string(root.join("data-0/archive-id")).unwrap();
+            until("it is back", async || record().contains(r#""1":[1,"Used"]"#)).await;
+        })
+        .await;
+    });
+    ["1", "data-1"].iter().for_each(|part| fs::remove_dir_all(root.join(part)).unwrap());
+    let archives = [0, 1, 2].map(|index| open_archive(root, index, 0));
+    finish(Cell::run_at_once(root, archives, assert_it_mends_itself));
 }
 
 #[test]

@@ -108,6 +108,14 @@ pub fn open_archive(root: &Path, index: usize, reserve_bytes: u64) -> Archive {
     Archive::new(open_store(root, index), Home { cluster: "c1".into(), data, reserve_bytes }, None)
 }
 
+pub fn open_archives_that_keep(root: &Path, retention: Duration) -> [Archive; 3] {
+    [0, 1, 2].map(|index| {
+        let data = root.join(format!("data-{index}"));
+        let home = Home { cluster: "c1".into(), data, reserve_bytes: 0 };
+        Archive::new(open_store(root, index), home, Some(retention))
+    })
+}
+
 /// These hosts say how far the archive's disk had come.
 pub fn check_disk(archive: &Archive, hosts: &[u32], is_old: bool) {
     archive.note_disk_checked(&hosts.iter().copied().map(NodeId).collect(), is_old).unwrap();
@@ -132,11 +140,7 @@ impl Cell {
 
     /// Starts the hosts again with a retention of a second, and runs `story` once each has swept its folder.
     pub async fn run_after_sweeps(root: &Path, story: impl AsyncFnOnce(&Cell)) {
-        let archives = [0, 1, 2].map(|index| {
-            let data = root.join(format!("data-{index}"));
-            let home = Home { cluster: "c1".into(), data, reserve_bytes: 0 };
-            Archive::new(open_store(root, index), home, Some(Duration::from_secs(1)))
-        });
+        let archives = open_archives_that_keep(root, Duration::from_secs(1));
         let story = async |cell: &Cell| {
             // A host has finished a sweep by the time that its next one deletes a stray file.
             for _ in 0..2 {
@@ -296,6 +300,10 @@ impl ironfield_server_archive::Cell for Host<'_> {
 
     async fn cut_offs(&self, host: NodeId, id: MatchId) -> Result<Vec<Name>> {
         self.reach(host)?.store().cut_offs(id).await
+    }
+
+    async fn date_of_cut_offs(&self, host: NodeId, id: MatchId) -> Result<u64> {
+        self.reach(host)?.store().date_of_cut_offs(id).await
     }
 
     async fn checksum_of(&self, host: NodeId, name: Name) -> Result<Lookup<Checksum>> {

@@ -1,6 +1,8 @@
 //! The replicas of a sealed group offer prefixes of one match, in any order.
 
-use crate::cell::{Cell, Host, ID, bytes, in_a_cell, results, until, version};
+use crate::cell::{
+    Cell, Host, ID, bytes, in_a_cell, open_archives_that_keep, results, until, version,
+};
 use ironfield_protocol::api::{FeedEvent, MatchStatus, Phase};
 use ironfield_protocol::{CellId, CutOff, CutOffReason};
 use ironfield_server_archive::{Batch, Blob, Lookup, Name, Part, read_json};
@@ -185,6 +187,34 @@ async fn a_match_is_unlikely_to_be_archived_only_if_the_silent_hosts_cannot_have
         let (status, replay) = version(5);
         host.archive().add_match(&host, status, Some(replay)).await.unwrap();
         assert!(!host.archive().is_unlikely_to_have(&host, ID).await);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_cut_off_that_missed_a_sweep_is_not_served_in_place_of_its_expired_result() {
+    let root = tempfile::tempdir().unwrap();
+    let archives = open_archives_that_keep(root.path(), Duration::from_secs(30 * 24 * 3600));
+    Cell::run_with(root.path(), archives, async |cell| {
+        let hosts = [0, 1, 2].map(|index| cell.host(index));
+        cut(&hosts[0], 5).await.unwrap();
+        assert_eq!(served(&hosts[1]).await, Lookup::Found((Phase::CutOff, 5)));
+        hosts[0].add(12).await.unwrap();
+        let [result, cut_off] = [[Name::Replay(ID), Name::Status(ID)], Name::of_cut_off(ID, 5)];
+        let names = [result, cut_off].concat();
+        let paths =
+            Vec::from_iter(hosts.iter().flat_map(|host| names.iter().map(|&it| host.path(it))));
+        until("all have their copies", async || paths.iter().all(|it| it.exists())).await;
+        paths.iter().for_each(|it| fs::File::open(it).unwrap().set_modified(UNIX_EPOCH).unwrap());
+        let swept = paths.iter().filter(|it| !cut_off.map(|name| hosts[0].path(name)).contains(it));
+        swept.for_each(|it| fs::remove_file(it).unwrap());
+        for host in &hosts {
+            for part in [Part::Status, Part::Replay] {
+                let find = || host.archive().find_match(host, ID, part);
+                until("it counts as expired", async || matches!(find().await, Lookup::Absent))
+                    .await;
+            }
+        }
     })
     .await;
 }

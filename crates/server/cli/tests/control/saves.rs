@@ -8,10 +8,12 @@ use crate::player::{Sitting, sit};
 use ironfield_client::{Notice, Options};
 use ironfield_demo_game::World;
 use ironfield_loadtest::cluster::{ChildGuard, disk};
-use ironfield_protocol::api::{Created, FeedEvent, Forks, MatchPage, MatchStatus, Phase, Relative};
+use ironfield_protocol::api::{
+    Created, FeedEvent, Forks, MatchPage, MatchStatus, Phase, ProblemCode, Relative,
+};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec, Header, Replay};
 use ironfield_protocol::turn::{Event, Input, TurnWriter};
-use ironfield_protocol::{Agreement, CellId, MatchId, Seat, TurnNumber};
+use ironfield_protocol::{Agreement, CellId, MatchId, MatchResult, Seat, SeatResult, TurnNumber};
 use ironfield_server_net::keys::Scope;
 use serde_json::{Value, json};
 use std::path::PathBuf;
@@ -460,4 +462,31 @@ fn a_fork_that_has_a_note_from_an_earlier_try_is_listed_once_with_its_own_turns(
     });
     assert!(copies.count() > 0);
     assert_eq!(forks(&api, id), [Relative { id: fork.status.id, turns: 7 }]);
+}
+
+#[test]
+fn a_retry_gets_its_match_though_its_replay_does_not_say_who_had_a_seat() {
+    let lab = Lab::new(false).with_cell("");
+    let file = |is_assigned| {
+        let mut replay = Replay::new(Header::default());
+        for number in 0..4 {
+            let mut bytes = Vec::new();
+            let mut turn = TurnWriter::new(&mut bytes, number);
+            if is_assigned && number == 3 {
+                turn.event(Event::Left { seat: Seat(1) });
+                turn.event(Event::Assigned { seat: Seat(1), data: vec![] });
+            }
+            turn.finish(replay.link());
+            replay.push(&bytes).unwrap();
+        }
+        let seat = |name: &str| SeatResult { player: Some(name.into()), ..SeatResult::default() };
+        let seats = ["ann", "bob"].map(seat).into();
+        replay.set_result(Some(MatchResult { seats, ..MatchResult::default() }));
+        replay.write(Codec::Zstd)
+    };
+    let send = |key, file| lab.api(1).send("POST /v1/matches/from-replay?turns=3", Some(key), file);
+    // An older build makes this very match of either file.
+    let made = send("made", file(false)).json::<Created>().status.id;
+    assert_eq!(send("made", file(true)).json::<Created>().status.id, made);
+    send("new", file(true)).assert_refused(400, ProblemCode::BadRequest, "who had seat 1");
 }

@@ -86,10 +86,13 @@ pub struct Compare {
     pub mod_revision: u64,
 }
 
+/// It has one of the two.
 #[derive(Message)]
 pub struct Operation {
-    #[prost(message, required, tag = 2)]
-    pub put: Put,
+    #[prost(message, optional, tag = 2)]
+    pub put: Option<Put>,
+    #[prost(message, optional, tag = 4)]
+    pub nested: Option<Txn>,
 }
 
 #[derive(Message)]

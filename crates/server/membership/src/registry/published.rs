@@ -1,7 +1,7 @@
 //! What etcd holds, as far as this node has read, and what this node should write to it.
 
 use super::{cell_key, node_key};
-use crate::etcd::Change;
+use crate::etcd::{Change, WRITES_MAX};
 use crate::signed::{Genuine, Secrets};
 use crate::{CellRecord, Entry, Membership, View};
 use anyhow::{Context, Result};
@@ -10,8 +10,10 @@ use ironfield_protocol::{CellId, Identity, NodeId};
 use std::collections::BTreeMap;
 use std::str::FromStr;
 
-/// The most that etcd takes in one transaction, by default.
-const WRITES_AT_ONCE: usize = 128;
+/// By default etcd takes 1.5 MiB in a request.
+const BYTES_AT_ONCE: usize = 5 << 18;
+/// More than a record's key takes in a request, twice over and with its framing.
+const KEY_BYTES: usize = 100;
 
 /// This cell's entries and every cell's record, as read with `secrets`.
 pub(super) struct Published {
@@ -152,7 +154,13 @@ impl Published {
         let mut due = Vec::from_iter(view.records.values().filter(is_due));
         due.retain(|it| own.is_none() || it.identity.cell != view.me().info.cell);
         fastrand::shuffle(&mut due);
-        own.into_iter().chain(due.into_iter().cloned()).take(WRITES_AT_ONCE).collect()
+        let mut bytes = 0;
+        let fits = |record: &CellRecord| {
+            let signed = self.secrets.sign(&cell_key(record.identity.cell), record);
+            bytes += KEY_BYTES + signed.map_or(0, |json| json.len());
+            bytes <= BYTES_AT_ONCE
+        };
+        own.into_iter().chain(due.into_iter().cloned()).take(WRITES_MAX).take_while(fits).collect()
     }
 }
 

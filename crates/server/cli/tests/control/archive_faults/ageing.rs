@@ -241,3 +241,22 @@ fn a_read_only_key_gets_the_replay_of_an_expired_matchs_fork_beside_a_dead_host(
     let line = format!("GET /v1/matches/{fork}/replay");
     assert_eq!(answer(&api, &line).bytes(), answer(&reader, &line).bytes());
 }
+
+/// A known issue. A rule goes by the date of each object, and no object is written twice.
+#[test]
+#[should_panic(expected = "its fork is not listed")]
+fn a_lifecycle_rule_leaves_a_match_its_forks_for_as_long_as_it_is_served() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let _s3 = start_s3(&lab, address);
+    let lab = lab.with_cell(&format!("{HASTY} --archive s3://bucket"));
+    let api = lab.api(1);
+    let id = api.create_running("parent");
+    post(&api, id, "fork", Some("fork"), json!({})).bytes();
+    let older = files_of(&lab.path("s3/bucket/replays"), id);
+    post(&api, id, "end", None, json!({})).bytes();
+    api.status_once(id, |status| status.replicas.is_empty());
+    older.iter().for_each(|path| fs::remove_file(path).unwrap());
+    let Forks { forks, .. } = answer(&api, &format!("GET /v1/matches/{id}/forks")).json();
+    assert!(!forks.is_empty(), "its fork is not listed");
+}

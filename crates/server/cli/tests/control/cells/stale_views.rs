@@ -6,9 +6,11 @@ use crate::hung_watches::path_with_hung_watches;
 use crate::lab::{Lab, until};
 use crate::openapi::Answer;
 use crate::search::Page;
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
 use ironfield_loadtest::cluster::ChildGuard;
 use ironfield_protocol::api::{Created, FeedPage, MatchPage, ProblemCode};
-use ironfield_protocol::{CellId, MatchId};
+use ironfield_protocol::{CellId, Digest, MatchId};
 use serde_json::{Value, json};
 use std::net::SocketAddr;
 
@@ -224,4 +226,49 @@ fn an_emptied_etcd_gets_all_its_cells_back_at_once() {
         })
     });
     assert_eq!(first, second);
+}
+
+#[test]
+fn an_emptied_etcd_gets_a_thousand_cells_back_at_once() {
+    let (mut lab, etcd, ports) = league(&[""]);
+    await_saved_contact(&lab, 11, 11);
+    (11..=13).for_each(|id| lab.kill(id));
+    drop(etcd);
+    let file = std::fs::read_to_string(lab.path("data-11/registry")).unwrap();
+    let mut saved: Value = serde_json::from_str(file.split_once('\n').unwrap().1).unwrap();
+    let cells = saved["value"]["cells"].as_array_mut().unwrap();
+    for cell in 2..=1000 {
+        let mut record = cells[0].clone();
+        (record["identity"]["cell"], record["retired"]) = (cell.into(), true.into());
+        cells.push(record);
+    }
+    let file = format!("{}\n{saved}", Digest::of(saved.to_string().as_bytes()));
+    std::fs::write(lab.path("data-11/registry"), file).unwrap();
+
+    let _etcd = start_etcd(&lab, "etcd-anew", ports);
+    lab.start(11);
+    let range = json!({ "range_end": BASE64.encode("/ironfield/cells0"), "keys_only": true });
+    let records = until("they are back", || {
+        let found = Intruder(ports[0]).call("range", b"cells/", range.clone())?;
+        found["kvs"].as_array().filter(|it| it.len() == 1000).cloned()
+    });
+    assert!(records.iter().all(|it| it["create_revision"] == records[0]["create_revision"]));
+}
+
+/// A known issue. The old cell sees the same if etcd is down and no cell has been added.
+#[test]
+#[should_panic(expected = "the new cell is left out in silence")]
+fn a_cell_that_has_reached_neither_etcd_nor_a_new_cell_gives_no_search_as_whole() {
+    let (mut lab, _etcd, ports) = league(&["--region eu"]);
+    (11..=13).for_each(|id| await_saved_contact(&lab, id, 11));
+    (11..=13).for_each(|id| lab.kill(id));
+    start_cell(&mut lab, 2, ports[0], "--region us");
+    lab.await_members(21, 3);
+    lab.api(21).create("k", json!({ "region": "us" }));
+    (21..=23).for_each(|id| lab.kill(id));
+    (11..=13).for_each(|id| restart_cut_off_from_etcd(&mut lab, id));
+    let page = until("the old cell is searched", || {
+        lab.api(11).try_get::<Page>("/v1/search").filter(|it| !it.incomplete_cells.contains(&1))
+    });
+    assert!(!page.incomplete_cells.is_empty(), "the new cell is left out in silence");
 }
