@@ -300,7 +300,8 @@ impl Lifecycle {
     ) -> bool {
         self.discount_stall(now, spec);
         self.discount_cut_off(now, &record.state);
-        if record.state.phase == Phase::Playing && now < self.next_review {
+        let can_wait = now < self.next_review && !is_lagging_to_be_repeated(&record.state);
+        if record.state.phase == Phase::Playing && can_wait {
             return true;
         }
         self.goodbyes.release(sending, &record.state, &mut self.attendance);
@@ -505,7 +506,7 @@ impl Lifecycle {
 
     fn play(&mut self, now: Time, spec: &MatchSpec, record: &mut RecordBuilder) {
         let lagging = self.lagging(spec, &record.state);
-        if lagging != record.state.lagging {
+        if lagging != record.state.lagging || is_lagging_to_be_repeated(&record.state) {
             record.event(Event::Lagging { seats: lagging });
         }
         if let Some(reason) = self.end_reason(now, spec, &record.state) {
@@ -687,4 +688,10 @@ fn wait_for(seats: SeatSet, record: &mut RecordBuilder) {
 /// How much of its allowance for pauses the match has left.
 fn pause_left(spec: &MatchSpec, state: &MatchState) -> Duration {
     seconds(spec.pause_limit_s).saturating_sub(Duration::from_millis(state.paused_ms.into()))
+}
+
+/// Whether the next turn must say who is lagging, for the clients that start from the last one's snapshot.
+fn is_lagging_to_be_repeated(state: &MatchState) -> bool {
+    let has_snapshot = |turn| state.snapshot_votes.get(turn).is_some();
+    !state.lagging.is_empty() && state.turns.checked_sub(1).is_some_and(has_snapshot)
 }

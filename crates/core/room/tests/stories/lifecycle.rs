@@ -62,6 +62,15 @@ fn an_absent_seat_lags_is_dropped_and_rejoins() {
 }
 
 #[test]
+fn a_client_that_starts_from_a_snapshot_learns_who_is_lagging() {
+    let mut table = prompt(MatchSpec { snapshot_every_turns: 100, ..spec(3) });
+    table.vanish(1);
+    table.run(110);
+    let (events, lagging) = (table.events(), Event::Lagging { seats: seats(&[1]) });
+    assert_eq!(events[2..], [(100, Event::SnapshotDue), (101, lagging)]);
+}
+
+#[test]
 fn a_dropped_seat_joins_only_once_its_new_connection_is_ready() {
     let mut table = prompt(MatchSpec { drop_after_s: 10, ..spec(2) });
     table.vanish(1);

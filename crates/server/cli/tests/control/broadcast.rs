@@ -158,6 +158,27 @@ fn nginx_does_not_hide_origins_that_hang_nor_let_one_address_fill_their_queues()
 }
 
 #[test]
+#[should_panic(expected = "viewers who share a file were refused")]
+fn nginx_lets_a_crowd_on_one_address_wait_for_one_file() {
+    let mut lab = Lab::new(true).with_cell("");
+    let (cache, api) = (Nginx::start(&mut lab), lab.api(1));
+    let pass = broadcast(&api, api.create_running("final"), json!({ "caches": [cache.url] }));
+    let Folder { http, url, .. } = Folder::new(&lab, &cache.url, &pass);
+    (1..=3).for_each(|host| lab.signal(host, libc::SIGSTOP));
+    let ask = |_| {
+        let request = http.get(format!("{url}/{}", turns(0, 1)));
+        std::thread::spawn(move || drop(request.send()))
+    };
+    let crowd = Vec::from_iter((0..320).map(ask));
+    until("every viewer has had an answer, or has given up", || {
+        let is_over = crowd.iter().all(JoinHandle::is_finished);
+        let log = std::fs::read_to_string(lab.path("nginx.log")).unwrap();
+        assert!(!log.contains("limiting connections"), "viewers who share a file were refused");
+        is_over.then_some(())
+    });
+}
+
+#[test]
 fn nginx_gives_nothing_early_or_to_a_stranger_and_keeps_no_refusal() {
     let mut lab = Lab::new(true).with_cell("");
     let (cache, api) = (Nginx::start(&mut lab), lab.api(1));
