@@ -150,7 +150,7 @@ impl Cell {
             expires_unix_s: u64::MAX,
             generation: Default::default(),
         });
-        let pass = Pass { match_id: self.room, seat, ticket, edges: vec![EdgeAddress::default()], caches: vec![] };
+        let pass = Pass { match_id: self.room, seat, ticket, edges: vec![EdgeAddress::default()], occupancy: None, caches: vec![] };
         self.players.push(Player::new(self.now, pass, self.players.len() == 4));
     }
 

@@ -1,6 +1,6 @@
 # `renew` kept state from the seat's last occupancy
 
-**State:** fixed, but for the last item. **Found by:** an independent test of the SDKs.
+**State:** fixed. **Found by:** an independent test of the SDKs.
 
 ## How it showed
 
@@ -17,12 +17,14 @@ Only a client's first `Welcome` set its input numbers, so the other game's old i
 
 The first `Welcome` of each pass or login sets the numbers and begins the occupancy, and a new login has a new grace. No turn saves an input that was first sent after it closed.
 
-A first version also held old inputs and goodbyes back until the missed turns showed whether the seat had been assigned anew. A review found that it could block the outbox for good, if the old connection had already brought the `Assigned`. It also held back `Ready` and votes to resume, kept a stale outcome, and dropped a goodbye that was given just after `renew`. That part was taken out, and is a known issue.
+A first version also held old inputs and goodbyes back until the missed turns showed whether the seat had been assigned anew. A review found that it could block the outbox for good, if the old connection had already brought the `Assigned`. It also held back `Ready` and votes to resume, kept a stale outcome, and dropped a goodbye that was given just after `renew`. That part was taken out.
+
+A pass now names its `occupancy`, so `renew` knows at once, and nothing is held back. It drops the old goodbyes, and keeps the old inputs only to tell their fate. A pass from a server of the last release has no such number, and is taken for one of the same occupancy.
 
 ## Test
 
-`crates/sdk/rust/tests/session/renewal.rs` and `web/test/renewal.test.ts`.
+`crates/sdk/rust/tests/session/renewal.rs` and `web/test/renewal.test.ts`, the random tests `crates/sdk/rust/tests/session/random.rs` and `web/test/random.test.ts`, and `a_pass_counts_the_players_who_have_had_its_seat`.
 
 ## Cost
 
-After a client that has failed gets a new pass or login, `send` says `NotJoined` until `Connected`.
+After a client that has failed gets a new pass or login, or any gets a new assignment, `send` says `NotJoined` until `Connected`. `Pass` has a new field.

@@ -74,7 +74,7 @@ test("the final hash that a player has reported outlives its world", (t) => {
 });
 
 test("a reload that is offered an old snapshot, or none, plays on and asks again", (t) => {
-  const { log, newest, news, runner, serve, turn, welcome } = goneWrong(t);
+  const { client, log, newest, news, runner, serve, turn, welcome } = goneWrong(t);
   assert.deepEqual(turn(FLAG, items.snapshotDue), ["out_of_sync", "resyncing"]);
   const playUntilItAsks = () => {
     for (const edge = newest(); edge === newest(); assert.deepEqual(turn(), [])) {
@@ -83,6 +83,7 @@ test("a reload that is offered an old snapshot, or none, plays on and asks again
   };
   for (const hasSnapshot of [true, false, true, true, false]) {
     playUntilItAsks();
+    assert.equal(client.playedTurns, log.turns.length);
     if (!hasSnapshot) welcome().turns(...log.turns);
     assert.deepEqual(hasSnapshot ? serve(2) : news(), []);
     assert.equal(welcome().heard()[0], hello({ kind: "turn", turn: log.turns.length }));

@@ -9,6 +9,9 @@ pub struct Pass {
     pub match_id: MatchId,
     /// The player's seat, or `None` for a spectator.
     pub seat: Option<Seat>,
+    /// How many players had the seat before this one, if the server has said. Each assignment and each substitute adds one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub occupancy: Option<u32>,
     /// The secret that the client shows to an edge.
     pub ticket: String,
     /// The edges to try, best first. Any of them can serve the match.

@@ -54,7 +54,7 @@ pub enum Event {
         /// That seat.
         seat: Seat,
     },
-    /// The set of seats that are away or far behind has changed.
+    /// The set of seats that are away or far behind has changed. Unless it is empty, it is repeated after `SnapshotDue`.
     Lagging {
         /// The whole set, which replaces that of the last such event.
         #[serde(with = "one_byte")]

@@ -22,6 +22,8 @@ export interface Pass {
   match_id: string;
   /** The seat that this pass admits to, or `null` for a spectator. */
   seat: number | null;
+  /** How many players had the seat before this one, if the server has said. */
+  occupancy?: number;
   /** The signed credential that an edge checks. */
   ticket: string;
   /** The servers to connect to, in the order in which to try them. */
@@ -299,6 +301,7 @@ export class Client {
   /**
    * Switches to a new pass for the same seat or spectator. A client that has failed tries again, and
    * takes its seat back if another game had taken it. It throws if the pass is for another match or seat.
+   * A pass of a later assignment takes back the inputs that are in no turn, and any outcome, `finish`, `leave` or vote to pause.
    */
   renew(pass: Pass): void {
     if (pass.match_id !== this.passFor.matchId || (pass.seat ?? null) !== this.passFor.seat) {
@@ -308,7 +311,7 @@ export class Client {
       throw new Error("only one of the two passes is for a broadcast; make a new client");
     }
     this.session.viewer?.renew(pass.ticket, pass.caches ?? []);
-    this.session.renew(pass.ticket, pass.edges);
+    this.session.renew(pass.ticket, pass.edges, pass.occupancy ?? null);
   }
 
   /** The match's settings, or `null` until the match has been joined. */
@@ -323,7 +326,7 @@ export class Client {
 
   /** The number of the next turn to play. */
   get playedTurns(): number {
-    return this.playback.played;
+    return (this.session.resync.kept ?? this.session).stream.playback.played;
   }
 
   /** How many turns the match is known to have. For a spectator, the delayed turns do not count. */

@@ -42,6 +42,8 @@ interface HeldIntent {
 export class Outbox {
   private nextSeq = 0;
   private inputs: Pending[] = [];
+  /** The inputs of an earlier occupancy. They are never sent again, but a turn that has yet to arrive may hold them. */
+  private readonly formerInputs: Pending[] = [];
   /**
    * The saved inputs that only the standby has brought so far. The first edge may not have their
    * turns yet, and until then still counts them against the window.
@@ -66,7 +68,7 @@ export class Outbox {
   constructor(private readonly notify: Notify) {}
 
   get inputsWaiting(): number {
-    return this.inputs.length;
+    return this.formerInputs.length + this.inputs.length;
   }
 
   get isLeaving(): boolean {
@@ -129,6 +131,17 @@ export class Outbox {
       this.intents.delete("want_pause");
   }
 
+  /** Takes back all that the player has said so far, since its seat has been assigned anew. */
+  endOccupancy(): void {
+    this.formerInputs.push(...this.inputs.splice(0));
+    for (const kind of this.intents.keys()) if (kind !== "ready") this.intents.delete(kind);
+  }
+
+  /** Reports the inputs of an earlier occupancy as lost, because its last turn has arrived. */
+  abandonFormer(): void {
+    for (const { seq } of this.formerInputs.splice(0)) this.notify({ kind: "input_lost", seq });
+  }
+
   /** Marks everything as unsent, for a new connection. */
   rewind(): void {
     [this.retryAt, this.savedAhead] = [null, []];
@@ -159,8 +172,9 @@ export class Outbox {
    */
   settle(turn: number, landed: Input): void {
     this.numberFrom(landed.seq + 1);
-    while (this.inputs[0] && this.inputs[0].seq <= landed.seq) {
-      const { seq, payload, firstTurn = Infinity } = this.inputs.shift()!;
+    const oldest = () => (this.formerInputs.length > 0 ? this.formerInputs : this.inputs);
+    while ((oldest()[0]?.seq ?? Infinity) <= landed.seq) {
+      const { seq, payload, firstTurn = Infinity } = oldest().shift()!;
       this.savedAhead.push({ turn, length: payload.length });
       const saved = firstTurn <= turn && seq === landed.seq && equalBytes(payload, landed.payload);
       this.notify({ kind: saved ? "input_saved" : "input_lost", seq });
@@ -169,6 +183,7 @@ export class Outbox {
 
   /** Reports every waiting input as lost, because the match's last turn has arrived. */
   abandon(): void {
+    this.abandonFormer();
     for (const { seq } of this.inputs.splice(0)) this.notify({ kind: "input_lost", seq });
   }
 

@@ -32,7 +32,7 @@ export class Resync {
   /** How many turns had been played when the awaited snapshot was last asked for. */
   private askedAt = 0;
   /** The outvoted world, while that request is open. */
-  private kept: FormerWorld | null = null;
+  kept: FormerWorld | null = null;
   /** The final hash that a player has reported of a world since given up. The room keeps the first. */
   finalHash: bigint | null = null;
 

@@ -100,9 +100,11 @@ export class Session {
   /** What plays the game in a hidden page, which has no frames. */
   advance: (() => void) | null = null;
   private readonly hedge = new Hedge();
+  /** The highest `occupancy` that a pass has named. */
+  private occupancy: number | null = null;
   /** Once the seat is known to be given up, a turn after all of its inputs. */
   private departure: number | null = null;
-  /** A `left` of this seat in an earlier turn may be a former occupant's. */
+  /** A `left` of this seat in an earlier turn may be a former occupant's. It is infinite until a new occupancy is welcomed. */
   private seatedFrom = 0;
   /** Whether the next welcome is the first of its pass or login. Another game may have had the seat before that. */
   private isJoining = true;
@@ -155,7 +157,9 @@ export class Session {
   }
 
   /** Takes a ticket and edges, and starts connecting if the session is new or has failed. */
-  renew(ticket: string, edges: EdgeAddress[]): void {
+  renew(ticket: string, edges: EdgeAddress[], occupancy: number | null): void {
+    this.occupancy ??= occupancy;
+    if (occupancy !== null && occupancy > this.occupancy!) this.beginOccupancy(occupancy);
     if (this.seat !== null && (ticket !== this.ticket || this.login === null)) {
       this.isJoining = true;
       this.hasJoined &&= this.stage !== "failed";
@@ -167,6 +171,16 @@ export class Session {
     this.route.prefer(edges);
     this.standby.learn(edges);
     if (this.stage === "failed") this.start();
+  }
+
+  /** The seat has been assigned anew, so the session joins as a new player does, but keeps its world. */
+  private beginOccupancy(occupancy: number): void {
+    const hadLeft = this.departure !== null && this.outbox.isLeaving;
+    if (hadLeft && this.stage === "complete") this.stop("failed");
+    [this.occupancy, this.departure] = [occupancy, null];
+    [this.hasJoined, this.seatedFrom] = [false, Infinity];
+    this.outbox.endOccupancy();
+    this.closeAll();
   }
 
   advanceWhileHidden(advance: () => void): void {
@@ -218,6 +232,7 @@ export class Session {
       conn.connection.send(message, ...news);
       this.lastSent = now;
     };
+    if (this.stream.received >= this.seatedFrom) this.outbox.abandonFormer();
     // An input sent before the stream has begun could land in a turn that a snapshot then skips.
     if (this.stream.isFlowing) this.outbox.flush(now, send, this.stream.received, this.head);
     const standby = this.standby.ready?.connection;
@@ -431,8 +446,10 @@ export class Session {
     this.notify({ kind: "connected", node: conn.node, again: this.welcomes > 0 });
     if (this.isJoining) {
       [this.isJoining, this.hasJoined] = [false, true];
-      // The pass of an assigned seat always needs version 2.
-      if (versionFor(this.ticket) > 1) [this.seatedFrom, this.departure] = [head, null];
+      // The pass of an assigned seat always needs version 2, but a substitute's may not.
+      if (versionFor(this.ticket) > 1 || this.seatedFrom === Infinity) {
+        [this.seatedFrom, this.departure] = [head, null];
+      }
       this.outbox.numberFrom(firstSeq);
     }
     this.welcomes++;

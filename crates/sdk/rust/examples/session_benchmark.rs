@@ -32,8 +32,14 @@ fn log() -> Vec<Vec<u8>> {
 
 fn joined(jitter_buffer: bool) -> (Session, ConnId) {
     let (seat, edges) = (Some(Seat(0)), vec![EdgeAddress::default()]);
-    let pass =
-        Pass { match_id: MatchId::default(), seat, ticket: String::new(), edges, caches: vec![] };
+    let pass = Pass {
+        match_id: MatchId::default(),
+        seat,
+        ticket: String::new(),
+        edges,
+        occupancy: None,
+        caches: vec![],
+    };
     let mut session = Session::new(Time::ZERO, pass, Config { jitter_buffer, ..Config::default() });
     let Some(Effect::Dial { conn, .. }) = session.next_effect() else { panic!("it did not dial") };
     let welcome =

@@ -179,7 +179,8 @@ impl Client {
     }
 
     /// Switches to a new pass for the same seat or spectator. A client that has failed tries again,
-    /// and takes its seat back if another game had taken it.
+    /// and takes its seat back if another game had taken it. A pass of a later assignment takes back
+    /// the inputs that are in no turn, and any outcome, `finish`, `leave` or vote to pause.
     pub fn renew(&mut self, pass: Pass) -> Result<(), WrongPass> {
         self.call(|session, now| session.renew(now, pass))
     }

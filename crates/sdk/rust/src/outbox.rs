@@ -60,6 +60,8 @@ pub(crate) struct Outbox {
     next_seq: InputSeq,
     inputs: VecDeque<Pending>,
     input_bytes: usize,
+    /// The inputs of an earlier occupancy. They are never sent again, but a turn that has yet to arrive may hold them.
+    former_inputs: VecDeque<Pending>,
     /// How many of `inputs`, and how many of their bytes, have been sent on the current connection.
     inputs_sent: usize,
     bytes_sent: usize,
@@ -95,6 +97,7 @@ impl Outbox {
             next_seq: 0,
             inputs: VecDeque::new(),
             input_bytes: 0,
+            former_inputs: VecDeque::new(),
             inputs_sent: 0,
             bytes_sent: 0,
             saved_ahead: VecDeque::new(),
@@ -121,7 +124,7 @@ impl Outbox {
     }
 
     pub fn inputs_waiting(&self) -> usize {
-        self.inputs.len()
+        self.former_inputs.len() + self.inputs.len()
     }
 
     #[cfg(feature = "test-hooks")]
@@ -183,6 +186,18 @@ impl Outbox {
         (self.intents.pause, self.intents_sent.pause, self.pause_vote_from) = (vote, None, None);
     }
 
+    /// Takes back all that the player has said so far, since its seat has been assigned anew.
+    pub fn end_occupancy(&mut self) {
+        self.former_inputs.append(&mut self.inputs);
+        (self.input_bytes, self.inputs_sent, self.bytes_sent) = (0, 0, 0);
+        self.intents = Intents { ready: self.intents.ready, ..Intents::default() };
+    }
+
+    /// Reports the inputs of an earlier occupancy as lost, because its last turn has arrived.
+    pub fn abandon_former(&mut self, out: &mut Output) {
+        self.former_inputs.drain(..).for_each(|it| out.notify(Notice::InputLost { seq: it.seq }));
+    }
+
     /// Marks everything as unsent, for a new connection.
     pub fn rewind(&mut self, now: Time) {
         self.receipted = None;
@@ -218,7 +233,12 @@ impl Outbox {
     /// input that is still waiting has been lost.
     pub fn settle(&mut self, now: Time, turn: TurnNumber, landed: Input, out: &mut Output) {
         self.number_from(landed.seq.saturating_add(1));
-        while self.inputs.front().is_some_and(|input| input.seq <= landed.seq) {
+        while self
+            .former_inputs
+            .front()
+            .or(self.inputs.front())
+            .is_some_and(|it| it.seq <= landed.seq)
+        {
             let Some(Pending { seq, payload, first_turn, .. }) = self.pop_input() else { break };
             self.saved_ahead.push_back((turn, payload.len()));
             let was_sent = first_turn.is_some_and(|it| it <= turn);
@@ -239,6 +259,9 @@ impl Outbox {
     }
 
     fn pop_input(&mut self) -> Option<Pending> {
+        if let Some(input) = self.former_inputs.pop_front() {
+            return Some(input);
+        }
         let input = self.inputs.pop_front()?;
         self.input_bytes -= input.payload.len();
         if self.inputs_sent > 0 {

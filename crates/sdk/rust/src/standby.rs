@@ -117,12 +117,11 @@ impl Standby {
         for address in edges.iter().cloned() {
             match self.edges.iter().position(|known| known.address.node == address.node) {
                 Some(at) => self.edges[at].address = address,
-                None if self.edges.len() < crate::route::EDGES_MAX => {
-                    self.edges.push(Candidate { address, not_before: Time::ZERO });
-                }
-                None => {}
+                None => self.edges.push(Candidate { address, not_before: Time::ZERO }),
             }
         }
+        let mut is_kept = EdgeAddress::first_of_each_transport(crate::route::EDGES_MAX);
+        self.edges.retain(|edge| is_kept(&edge.address));
         self.locate_primary();
     }
 

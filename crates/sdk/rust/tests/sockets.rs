@@ -19,6 +19,7 @@ fn pass(address: String) -> Pass {
         seat: None,
         ticket: "ticket".into(),
         edges,
+        occupancy: None,
         caches: vec![],
     }
 }

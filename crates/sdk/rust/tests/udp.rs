@@ -45,8 +45,14 @@ impl Rig {
             ..EdgeAddress::default()
         };
         let (seat, edges) = (Some(Seat(0)), [1, 2, 3].map(edge).into());
-        let pass =
-            Pass { match_id: MatchId::default(), seat, ticket: "T".into(), edges, caches: vec![] };
+        let pass = Pass {
+            match_id: MatchId::default(),
+            seat,
+            ticket: "T".into(),
+            edges,
+            occupancy: None,
+            caches: vec![],
+        };
         let authority = rcgen::generate_simple_self_signed(["a".into()]).unwrap().cert.pem();
         let (tag, key) = ("IRONFIELD DATAGRAM KEY", BASE64_STANDARD.encode(public_key(&SECRET)));
         let pem = format!("{authority}-----BEGIN {tag}-----\n{key}\n-----END {tag}-----");

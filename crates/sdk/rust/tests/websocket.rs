@@ -20,6 +20,7 @@ fn connect(port: u16) -> Client {
         seat: Some(Seat(0)),
         ticket: "T".into(),
         edges,
+        occupancy: None,
         caches: vec![],
     };
     Client::connect(pass, Options { transport: Transport::WebSocket, ..Options::default() })

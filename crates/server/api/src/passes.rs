@@ -156,7 +156,7 @@ impl Node {
         self.call_cell(self.cell_to_read(match_id), &Inspect(match_id)).await?;
         let (keys, now) = (self.keys.tickets(), clock::unix_s());
         let ticket = ironfield_core_origin::ticket(&keys, match_id, now, lifetime);
-        Ok(Pass { match_id, seat: None, ticket, edges: vec![], caches })
+        Ok(Pass { match_id, seat: None, occupancy: None, ticket, edges: vec![], caches })
     }
 
     pub(crate) async fn seat_passes(
@@ -239,6 +239,9 @@ impl Node {
             Grant::View { .. } => None,
         };
         let ticket = self.keys.tickets().sign_for(&ticket, status.room.needs_version_2);
-        Pass { match_id: status.id, seat, ticket, edges, caches: vec![] }
+        let result = seat.and_then(|it| seat_result(status, it));
+        let present = result.filter(|it| it.pass_generation == generation);
+        let occupancy = present.map(|it| it.occupants.len().saturating_sub(1) as u32);
+        Pass { match_id: status.id, seat, occupancy, ticket, edges, caches: vec![] }
     }
 }

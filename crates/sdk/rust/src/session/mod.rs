@@ -119,9 +119,11 @@ pub struct Session {
     head: TurnNumber,
     state: SessionState,
     position: Position,
+    /// The highest `occupancy` that a pass has named.
+    occupancy: Option<u32>,
     /// Once the seat is known to be given up, a turn after all of its inputs.
     departure: Option<TurnNumber>,
-    /// A `Left` of this seat in an earlier turn may be a former occupant's.
+    /// A `Left` of this seat in an earlier turn may be a former occupant's. It is `MAX` until a new occupancy is welcomed.
     seated_from: TurnNumber,
     /// Whether the next `Welcome` is the first of its pass or login. Another game may have had the seat before that.
     is_joining: bool,
@@ -175,6 +177,7 @@ impl Session {
             head: 0,
             state: SessionState::Receiving,
             position: Position::Undecided { start, download: None },
+            occupancy: pass.occupancy,
             departure: None,
             seated_from: 0,
             is_joining: true,
@@ -376,6 +379,9 @@ impl Session {
     fn flush(&mut self, now: Time) {
         self.route.has_standby = self.seat.and(self.standby.ready()).is_some();
         if let Some(conn) = self.acting_conn() {
+            if self.received_turns() >= self.seated_from {
+                self.outbox.abandon_former(&mut self.out);
+            }
             self.outbox.flush(now, conn, self.received_turns()..self.head(), &mut self.out);
         }
         self.hedge_inputs(now);
@@ -400,12 +406,17 @@ impl Session {
     }
 
     /// Switches to a new pass for the same seat or spectator. A session that has failed tries
-    /// again, and takes its seat back if another game had taken it.
+    /// again, and takes its seat back if another game had taken it. A pass of a later assignment
+    /// takes back the inputs that are in no turn, and any outcome, `finish`, `leave` or vote to pause.
     pub fn renew(&mut self, now: Time, pass: Pass) -> Result<(), WrongPass> {
         if (pass.match_id, pass.seat) != self.pass_for || pass.caches.is_empty() == self.is_viewer()
         {
             return Err(WrongPass);
         }
+        if self.occupancy.is_some() && pass.occupancy > self.occupancy {
+            self.end_occupancy();
+        }
+        self.occupancy = self.occupancy.max(pass.occupancy);
         if self.seat.is_some() && (pass.ticket != self.ticket || self.route.login.is_none()) {
             self.is_joining = true;
             self.has_joined &= self.state != SessionState::Failed;
@@ -426,6 +437,17 @@ impl Session {
         }
         self.tick(now);
         Ok(())
+    }
+
+    /// The seat has been assigned anew, so the session joins as a new player does, but keeps its world.
+    fn end_occupancy(&mut self) {
+        let had_left = self.departure.take().is_some() && self.outbox.intents.leave;
+        if had_left && self.state == SessionState::Complete {
+            self.state = SessionState::Receiving;
+        }
+        (self.has_joined, self.seated_from) = (false, TurnNumber::MAX);
+        self.outbox.end_occupancy();
+        self.close_all();
     }
 
     /// Disconnects and connects again, for example because the device has changed networks.
@@ -454,7 +476,7 @@ impl Session {
 
     /// The number of the next turn to play.
     pub fn played_turns(&self) -> TurnNumber {
-        self.playback.played
+        self.resync.kept.as_ref().map_or(&self.playback, |kept| &kept.playback).played
     }
 
     /// How many turns the match is known to have. For a spectator, the delayed turns do not count.

@@ -14,7 +14,7 @@ use ironfield_protocol::client::{
 use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
 use ironfield_protocol::turn::{Event, Item, Turn};
-use ironfield_protocol::{Digest, Link, Time};
+use ironfield_protocol::{Digest, Link, Time, TurnNumber};
 use std::time::Duration;
 
 /// How many connections in a row may send a turn that breaks the hash chain. One edge may be
@@ -198,8 +198,8 @@ impl Session {
         self.out.notify(Notice::Connected { node, again: self.welcomes > 0 });
         if std::mem::take(&mut self.is_joining) {
             self.has_joined = true;
-            // The pass of an assigned seat always needs version 2.
-            if version_for(&self.ticket) != VERSION {
+            // The pass of an assigned seat always needs version 2, but a substitute's may not.
+            if version_for(&self.ticket) != VERSION || self.seated_from == TurnNumber::MAX {
                 (self.seated_from, self.departure) = (head, None);
             }
             self.outbox.number_from(first_seq);

@@ -38,7 +38,7 @@ pub(super) struct Resync {
     /// How many turns had been played when the awaited snapshot was last asked for.
     asked_at: TurnNumber,
     /// The outvoted world, while that request is open.
-    kept: Option<Box<FormerWorld>>,
+    pub kept: Option<Box<FormerWorld>>,
     /// The final hash that a player has reported of a world since given up. The room keeps the first.
     pub final_hash: Option<StateHash>,
     /// How many turns the world had played that was last given up. The seat has had its say about those.

@@ -3,6 +3,7 @@
 mod failover;
 mod inputs;
 mod long_path;
+mod random;
 mod renewal;
 mod resync;
 mod rig;

@@ -79,14 +79,14 @@ fn a_game_that_is_renewed_before_it_fails_does_not_take_a_substitutes_left_for_i
 }
 
 #[test]
-#[should_panic(expected = "after 2 events")]
 fn inputs_and_goodbyes_go_again_under_a_new_pass_only_in_the_same_occupancy() {
     for events in [&[][..], &[LEFT, ASSIGNED]] {
         let (mut rig, is_same) = (Rig::playing(1), events.is_empty());
         let seq = rig.send(b"a");
         rig.session.finish_with(rig.now, b"won").unwrap();
         rig.session.leave(rig.now);
-        renew(&mut rig, "2.new");
+        let (ticket, occupancy) = ("2.new".into(), Some(u32::from(!is_same)));
+        rig.session.renew(rig.now, Pass { ticket, occupancy, ..pass(Some(SEAT)) }).unwrap();
         rig.hang_up(0);
         rig.close(&[], events);
         welcome(&mut rig);

@@ -256,6 +256,7 @@ fn a_reload_that_is_offered_an_old_snapshot_or_none_plays_on_and_asks_again() {
     for has_snapshot in [true, false, true, true, false] {
         play_until_it_asks(&mut rig);
         let (seq, turns) = (rig.send(b"meanwhile"), rig.log.len() as u32);
+        assert_eq!(rig.session.played_turns(), turns);
         if has_snapshot {
             serve_the_truth(&mut rig, 2);
         } else {

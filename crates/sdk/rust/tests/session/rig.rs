@@ -98,6 +98,7 @@ pub fn pass(seat: Option<Seat>) -> Pass {
         seat,
         ticket: "ticket".into(),
         edges: [1, 2, 3].map(edge).into(),
+        occupancy: seat.map(|_| 0),
         caches: vec![],
     }
 }
@@ -152,9 +153,7 @@ impl Rig {
     /// Lets the game work, and collects all that the session has to give.
     pub fn settle(&mut self) {
         while self.playing && self.now >= self.session.next_request_at() {
-            if let Some(request) = self.session.next_request(self.now) {
-                self.perform(request);
-            }
+            self.play_one_request();
         }
         while let Some(effect) = self.session.next_effect() {
             let dialed_ms = self.now_ms();
@@ -174,6 +173,12 @@ impl Rig {
         }
         self.notices.extend(std::iter::from_fn(|| self.session.next_notice()));
         self.traces.extend(std::iter::from_fn(|| Some(self.session.next_trace()?.1)));
+    }
+
+    pub fn play_one_request(&mut self) {
+        if let Some(request) = self.session.next_request(self.now) {
+            self.perform(request);
+        }
     }
 
     fn open_conn(&mut self, id: ConnId) -> &mut Conn {

@@ -3,7 +3,7 @@ use ironfield_client::Notice;
 use ironfield_protocol::client::{Action, ClientMessage, CloseReason, ServerMessage, Start};
 use ironfield_protocol::limits::WINDOW_INPUTS;
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{NodeId, Pass, Seat};
+use ironfield_protocol::{EdgeAddress, NodeId, Pass, Seat};
 use std::time::Duration;
 
 const PRIMARY: usize = 0;
@@ -377,4 +377,18 @@ fn a_start_ends_the_pause_in_which_a_recorded_log_stopped() {
     rig.turn(0, &[], &[Event::Started { present: ironfield_protocol::SeatSet::all(3) }]);
     rig.wait(300);
     assert_eq!(fetches(&rig, rig.log.len()), [(0, 3)]);
+}
+
+#[test]
+fn a_standby_is_sought_however_many_edges_lack_the_transport() {
+    let mut rig = Rig::with(Some(SEAT), true);
+    let gateway = |node| EdgeAddress { websocket: Some(String::new()), ..edge(node) };
+    let host = |node| EdgeAddress { tls: Some(String::new()), ..edge(node) };
+    for edges in [(21..=40).map(gateway).collect(), vec![host(4), host(5)]] {
+        rig.session.renew(rig.now, Pass { edges, ..pass(Some(SEAT)) }).unwrap();
+    }
+    rig.hang_up(0);
+    rig.welcome(1);
+    rig.live(1, 300);
+    assert!(rig.conns.iter().any(|conn| conn.node == 5));
 }

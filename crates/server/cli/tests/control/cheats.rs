@@ -205,3 +205,17 @@ fn busy_backends_are_heard_exactly_once_through_deaths_and_a_power_cut() {
         assert_eq!(held, told);
     }
 }
+
+#[test]
+fn a_pass_counts_the_players_who_have_had_its_seat() {
+    let lab = Lab::new(false).with_cell("");
+    let api = lab.api(1);
+    let Created { status, passes } = api.create("duel", json!({ "players": ["ann", "bob"] }));
+    let order = |path, body| post(&api, status.id, path, None, body).json::<serde_json::Value>();
+    assert_eq!(passes[1].occupancy, Some(0));
+    assert_eq!(order("seats/1/reissue", json!({}))["pass"]["occupancy"], 0);
+    order("seats/1/remove", json!({}));
+    assert_eq!(order("seats/1/assign", json!({ "player": "bob" }))["pass"]["occupancy"], 1);
+    assert_eq!(order("passes", json!({ "seat": 1 }))["passes"][0]["occupancy"], 1);
+    assert_eq!(order("seats/1/reissue", json!({ "player": "cat" }))["pass"]["occupancy"], 2);
+}

@@ -115,7 +115,7 @@ fn join(site: &Site, seat: Seat, edges: Vec<EdgeAddress>) -> Client {
     let (match_id, grant) = (site.host.match_id(), Grant::Seat(seat));
     let ticket = Ticket { match_id, grant, expires_unix_s: !0, generation: Default::default() };
     let ticket = site.config.keys.tickets().sign(&ticket);
-    let pass = Pass { match_id, seat: Some(seat), ticket, edges, caches: vec![] };
+    let pass = Pass { match_id, seat: Some(seat), ticket, edges, occupancy: None, caches: vec![] };
     let config = ironfield_client::Config { from_seed: true, ..Default::default() };
     let options = Options { trust: site.config.keys.trust(), config, ..Options::default() };
     let (mut client, start) = (Client::connect(pass, options).unwrap(), Instant::now());

@@ -122,7 +122,14 @@ mod tests {
         let select = |cell, seat, listed: &[u32], roams| -> Vec<u32> {
             let match_id = MatchId::new(CellId(cell), GroupId([1; 6]), 1);
             let edges = listed.iter().map(|&id| host(id).edge).collect();
-            let pass = Pass { match_id, seat, ticket: String::new(), edges, caches: vec![] };
+            let pass = Pass {
+                match_id,
+                seat,
+                ticket: String::new(),
+                edges,
+                occupancy: None,
+                caches: vec![],
+            };
             selector.select(pass, false, roams).edges.iter().map(|edge| edge.node.0).collect()
         };
         assert_eq!(select(0, Some(Seat(0)), &[3, 2, 1], false), [1]);
