@@ -6,6 +6,9 @@ use std::time::Duration;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
+/// Once a read has taken this long, the seats that have its snapshot are asked as well.
+const SLOW_AFTER: Duration = Duration::from_secs(2);
+
 /// Reads that have failed for this long are given up. An archive needs a moment after its hosts have restarted.
 const RETRIED_FOR: Duration = Duration::from_secs(5);
 
@@ -29,6 +32,10 @@ impl ArchiveReads {
             read.failed_at
                 .is_some_and(|at| at - read.since >= RETRIED_FOR && now - at < GIVEN_UP_FOR)
         })
+    }
+
+    pub fn is_slow(&self, now: Time, turn: TurnNumber) -> bool {
+        self.0.get(&turn).is_some_and(|read| now - read.since >= SLOW_AFTER)
     }
 
     /// Returns whether the caller must begin a read, of a snapshot that is not given up.

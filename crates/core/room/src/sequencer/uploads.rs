@@ -334,7 +334,9 @@ impl Uploads {
         }
         if self.is_in_archive(now, room, winner) {
             let is_due = self.archive_reads.begin(now, claim.turn);
-            return is_due.then_some(RoomEffect::ReadFromArchive { claim, link });
+            if is_due || !self.archive_reads.is_slow(now, claim.turn) {
+                return is_due.then_some(RoomEffect::ReadFromArchive { claim, link });
+            }
         }
         // A seat that sits on one snapshot must hold up no other. As many more seats are asked as have been
         // slow with this one, so that a crowd of slow ones is soon passed.

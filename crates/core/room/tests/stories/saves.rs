@@ -74,6 +74,27 @@ fn a_joiner_waits_for_an_upload_that_is_on_course() {
     assert_eq!(join_beside(2, |_, _| 25_000), (Some(600), 61));
 }
 
+/// A known issue. The room cannot tell whether this game would play 600 turns from the seed any sooner.
+#[test]
+#[should_panic(expected = "the joiner waited")]
+fn a_joiner_starts_within_ten_seconds_though_uploads_run_at_a_megabit() {
+    let (_, ticks) = join_beside(2, |_, _| 12_500);
+    assert!(ticks < 100, "the joiner waited for {ticks} ticks");
+}
+
+#[test]
+fn a_joiner_gets_a_seats_copy_of_a_snapshot_while_the_archive_is_silent() {
+    let mut table = with_snapshot(2, &SMALL[0]);
+    _ = table.sequencer.archive_snapshot(table.now, &table.room, 601);
+    upload_until(&mut table, &SMALL[1], |_, _| 2000, |it| !archived(&it.room).is_empty());
+    table.sequencer.snapshot_evicted(table.archive[0].name);
+    table.asked.clear();
+    table.ignores_reads = true;
+    table.find_snapshot(TurnNumber::MAX);
+    let ticks = upload_until(&mut table, &SMALL[1], |_, _| 2000, |it| !it.found.is_empty());
+    assert!(table.found == [Some(600)] && ticks < 30, "{:?} after {ticks} ticks", table.found);
+}
+
 #[test]
 fn a_joiner_does_not_wait_for_seats_that_stall_drip_or_slow_down() {
     let slows_down = |_, sent| if sent < 1_400_000 { 200_000 } else { 1 };

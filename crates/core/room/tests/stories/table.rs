@@ -47,6 +47,7 @@ pub struct Table {
     pub evidence: Vec<(EvidenceId, Evidence)>,
     pub asked_for_parts: Vec<(u8, TurnNumber)>,
     pub is_archive_down: bool,
+    pub ignores_reads: bool,
     /// The seats that must not be sent the snapshot which was found last.
     pub dissenters: SeatSet,
     /// Seats that report the true hash of each hash turn as it is saved.
@@ -92,6 +93,7 @@ impl Table {
             evidence: Vec::new(),
             asked_for_parts: Vec::new(),
             is_archive_down: false,
+            ignores_reads: false,
             dissenters: SeatSet::EMPTY,
             reporting: SeatSet::EMPTY,
         }
@@ -250,6 +252,7 @@ impl Table {
                     self.archive.extend(is_safe.then_some(stored));
                     self.sequencer.snapshot_written(self.now, needs, stored.header, is_safe);
                 }
+                RoomEffect::ReadFromArchive { .. } if self.ignores_reads => {}
                 RoomEffect::ReadFromArchive { claim, .. } => {
                     let stored = self.archive.iter().copied().find(|it| it.header.claim == claim);
                     self.sequencer.snapshot_read(
