@@ -12,6 +12,9 @@ use std::collections::VecDeque;
 /// put about 1.5 MiB in front of a live turn.
 const IN_FLIGHT_MAX: [usize; 2] = [16, 6];
 
+/// Fewer may be, while the host's pages are longer than this. Their answers then come to about 4 MiB.
+const ANSWER_BYTES: usize = 192 << 10;
+
 /// The most fetches that may wait to be sent. Any more are dropped, and the next sweep adds them
 /// again.
 const WAITING_MAX: usize = 32 * 1024;
@@ -51,6 +54,7 @@ struct Queue {
     /// Every fetch that is waiting or in flight, so that clients who need the same one share it,
     /// and the last of those to ask. The later parts of a snapshot are the edge's own.
     known: FxHashMap<Fetch, Option<Asker>>,
+    last_answer_bytes: usize,
 }
 
 /// One host's fetches, with a queue for players and another for spectators.
@@ -70,13 +74,14 @@ impl FetchQueue {
     }
 
     /// Records that a fetch has been answered, and returns the urgency that it was made with.
-    pub fn answered(&mut self, fetch: Fetch) -> Urgency {
+    pub fn answered(&mut self, fetch: Fetch, bytes: usize) -> Urgency {
         for (queue, urgency) in self.queues.iter_mut().zip(URGENCIES) {
             if let Some(index) =
                 queue.in_flight.iter().position(|&(in_flight, _)| in_flight == fetch)
             {
                 queue.in_flight.swap_remove(index);
                 queue.known.remove(&fetch);
+                queue.last_answer_bytes = bytes;
                 return urgency;
             }
         }
@@ -109,7 +114,11 @@ impl FetchQueue {
         is_present: impl Fn(Asker) -> bool,
     ) -> Option<ToHost<'static>> {
         for (queue, urgency) in self.queues.iter_mut().zip(URGENCIES) {
-            while !limited || queue.in_flight.len() < IN_FLIGHT_MAX[urgency as usize] {
+            let bytes_max = ANSWER_BYTES * IN_FLIGHT_MAX[urgency as usize];
+            while !limited
+                || queue.in_flight.len() < IN_FLIGHT_MAX[urgency as usize]
+                    && queue.in_flight.len() * queue.last_answer_bytes < bytes_max
+            {
                 let Some(fetch) = queue.waiting.pop_front() else { break };
                 if is_open(fetch.feed()) && queue.known[&fetch].is_none_or(&is_present) {
                     queue.in_flight.push((fetch, now));

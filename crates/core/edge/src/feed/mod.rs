@@ -18,11 +18,12 @@ use ironfield_prefetch as prefetch;
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::turn::{Event, Item, Turn};
 use ironfield_protocol::upstream::{FeedId, GROUP_HEARTBEAT_INTERVAL, Urgency};
-use ironfield_protocol::{MatchId, MatchSpec, NodeId, PerSeat};
+use ironfield_protocol::{MatchId, MatchSpec, NodeId, PerSeat, frame};
 use ironfield_protocol::{PassGeneration, Seat, SeatSet, Time, TurnNumber};
 use rustc_hash::FxHashMap;
 use seats::FeedSeat;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 /// How many recent turns a feed keeps in its ring. That is enough for a player that was briefly
@@ -109,6 +110,8 @@ pub struct Feed {
     relayed_at: Option<Time>,
     /// How many times the match has been seen to pause or resume.
     pause_changes: u32,
+    /// The turns that it skipped as it reopened, and that no page has brought yet.
+    skipped: Range<TurnNumber>,
     /// Whether a new turn has arrived and the match has not paused since. Old turns do not count,
     /// because a match made from a recorded log has some while it still waits for its players.
     running: bool,
@@ -165,6 +168,7 @@ impl Feed {
             first_turn_due: None,
             relayed_at: None,
             pause_changes: 0,
+            skipped: 0..0,
             running: false,
             lateness: Duration::ZERO,
             held_since: None,
@@ -309,6 +313,30 @@ impl Feed {
     /// Returns what the feed's turns have shown about which of a seat's actions are saved.
     pub fn seen(&self, seat: Seat) -> FeedProgress {
         FeedProgress { input: self.seats[seat].saved_input, pause_changes: self.pause_changes }
+    }
+
+    /// Goes on from turn `next`, because the leader will send none before it.
+    pub fn skip_to(&mut self, next: TurnNumber) {
+        if self.ring.next() > 0 {
+            let first = if self.skipped.is_empty() { self.ring.next() } else { self.skipped.start };
+            self.skipped = first..next;
+        }
+        self.ring.restart_at(next);
+    }
+
+    /// Counts the pauses in those of a page's turns that were skipped.
+    pub fn read_page(&mut self, turns: &[u8]) {
+        if self.skipped.is_empty() {
+            return;
+        }
+        for turn in frame::each(turns).flatten().flat_map(Turn::parse) {
+            if self.skipped.contains(&turn.number()) {
+                self.skipped.start = turn.number() + 1;
+                let has_change =
+                    turn.events().any(|it| matches!(it, Event::Paused | Event::Resumed));
+                self.pause_changes += u32::from(has_change);
+            }
+        }
     }
 
     /// Adds a turn from the leader, which must be the next one that the ring expects.

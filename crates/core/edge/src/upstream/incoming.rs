@@ -179,17 +179,18 @@ impl Edge {
             ToEdge::Pings { seat, pings, .. } => self.keep_pings(key, seat, pings),
             ToEdge::UploadWanted { seat, turn, .. } => self.on_upload_wanted(now, key, seat, turn),
             ToEdge::Page { feed, from, turns } => {
-                self.upstream(route).fetches.answered(Fetch::Page { feed, from });
+                self.upstream(route).fetches.answered(Fetch::Page { feed, from }, turns.len());
                 // An empty page wakes nobody. The clients that need it request it again at the next
                 // sweep.
                 if !turns.is_empty() {
                     self.pages.insert(now, &self.feeds[key], from, turns)?;
+                    self.feeds[key].read_page(turns);
                     self.counts.pages_received += 1;
                     self.wake_waiters(now, key);
                 }
             }
             ToEdge::TurnsLost { feed, from } => {
-                self.upstream(route).fetches.answered(Fetch::Page { feed, from });
+                self.upstream(route).fetches.answered(Fetch::Page { feed, from }, 0);
                 self.dismiss_waiters_for(now, key, from);
             }
             ToEdge::StillFinding { before, .. } => {
@@ -236,7 +237,7 @@ impl Edge {
         (feed.state, feed.state_since) = (FeedState::Open(route), now);
         feed.opened(spec, backlog.end, ended);
         if backlog.start > feed.ring.next() {
-            feed.ring.restart_at(backlog.start);
+            feed.skip_to(backlog.start);
         }
         let newcomers: Vec<ConnId> = feed.waiters.iter().copied().collect();
         self.wake_waiters(now, key);
@@ -345,7 +346,8 @@ impl Edge {
         bytes: &[u8],
     ) {
         let feed = route.id;
-        let urgency = self.upstream(route).fetches.answered(Fetch::Part { feed, name, offset });
+        let urgency =
+            self.upstream(route).fetches.answered(Fetch::Part { feed, name, offset }, bytes.len());
         match self.snapshots.add_part(name, offset, bytes) {
             Added::NeedsMore(offset) => {
                 self.upstream(route).fetches.add(Fetch::Part { feed, name, offset }, urgency, None);

@@ -192,6 +192,22 @@ fn a_pause_that_was_granted_is_not_requested_again() {
 }
 
 #[test]
+fn a_pause_that_was_granted_in_turns_that_the_feed_skipped_is_not_requested_again() {
+    let (mut rig, player) = playing();
+    rig.acts(player, Action::WantPause(true));
+    rig.hosts[0].feed = None;
+    rig.save(|turn| turn.event(Event::Paused));
+    rig.save(|turn| turn.event(Event::Resumed));
+    rig.elect(0);
+    rig.wait_ms(100);
+    rig.play(3);
+    assert_eq!(rig.clients[player].turns().len(), rig.log.len());
+    rig.elect(1);
+    rig.wait_ms(20);
+    assert_eq!(rig.hosts[1].actions(), []);
+}
+
+#[test]
 fn a_request_to_resume_that_crossed_the_pause_goes_to_the_next_leader() {
     let (mut rig, player) = playing();
     rig.acts(player, Action::WantPause(true));

@@ -445,3 +445,17 @@ fn the_leader_is_told_of_a_client_whose_socket_stays_full() {
     rig.play(60);
     assert_eq!(rig.hosts[1].count(|it| matches!(it, ToHost::SlowReader { .. })), 1);
 }
+
+#[test]
+fn few_pages_are_asked_for_at_once_if_they_are_long() {
+    let mut rig = Rig::new();
+    let input = Input { seat: Seat(0), seq: 0, payload: &[0; 1000] };
+    (0..800).for_each(|_| rig.save(|turn| (0..5).for_each(|_| turn.input(input))));
+    rig.spectator(Start::Turn(700));
+    rig.wait_ms(100);
+    let is_fetch: fn(&ToHost) -> bool = |it| matches!(it, ToHost::Fetch { .. });
+    rig.hosts[0].ignores = Some(is_fetch);
+    (0..6).for_each(|page| _ = rig.spectator(Start::Turn(100 * page)));
+    rig.wait_ms(100);
+    assert_eq!(rig.hosts[0].count(is_fetch), 1 + 3);
+}

@@ -9,6 +9,7 @@ use crate::group::history::{self, Turns};
 use crate::ids::{SegmentId, SegmentNumber};
 use crate::interface::Block;
 use crate::storage::refusals::Request;
+use ironfield_protocol::limits::UPSTREAM_FRAME_MAX;
 use ironfield_protocol::upstream::{ToEdge, Urgency};
 use ironfield_protocol::{MatchId, Time, TurnNumber, frame};
 use std::time::Duration;
@@ -16,6 +17,15 @@ use std::time::Duration;
 /// A page that has some turns starts no read after this long, so that a slow disk still answers
 /// well before the edge gives up.
 const FILL_FOR: Duration = Duration::from_millis(200);
+
+/// Each page takes a round trip, so those of a large match grow until this many hold all of it.
+const PAGES_PER_MATCH: u64 = 48;
+
+/// They grow only by this much for each millisecond between the cell's hosts, since an edge can cache few long ones.
+const BYTES_PER_MS: u64 = 8 << 10;
+
+/// With the longest turn on top, such a page still fits in a frame.
+const LONG_PAGE_BYTES: u64 = UPSTREAM_FRAME_MAX as u64 / 2;
 
 impl Page {
     pub fn new(now: Time, feed: Feed, room: MatchId, from: TurnNumber, urgency: Urgency) -> Page {
@@ -25,11 +35,12 @@ impl Page {
     /// Adds the turns that are in memory or in the cache, and then waits for a read or sends the
     /// page. If too many reads are waiting, the page may be empty, and the edge asks again.
     pub fn fill(mut self, turns: Turns, cx: &mut Context) {
-        while self.turns.len() < PAGE_BYTES {
+        let bytes = page_bytes(turns.history.bytes(), cx);
+        while self.turns.len() < bytes {
             let Some(number) = turns.history.segment_of(self.next) else {
                 for turn in turns.in_memory_from(self.next) {
                     frame::put_bytes(&mut self.turns, turn);
-                    if self.turns.len() >= PAGE_BYTES {
+                    if self.turns.len() >= bytes {
                         break;
                     }
                 }
@@ -42,7 +53,7 @@ impl Page {
                 }
                 None => break,
             };
-            let added = history::page(rest, PAGE_BYTES - self.turns.len());
+            let added = history::page(rest, bytes - self.turns.len());
             if added.is_empty() {
                 break;
             }
@@ -56,6 +67,13 @@ impl Page {
         let Page { feed, from, turns, .. } = &self;
         cx.out.edge(feed.edge, &ToEdge::Page { feed: feed.id, from: *from, turns });
     }
+}
+
+/// The length at which a page is full, in a match of this size.
+fn page_bytes(match_bytes: u64, cx: &Context) -> usize {
+    let farthest = cx.cell.others().map(|host| cx.cell.round_trip(host)).max().unwrap_or_default();
+    let for_distance = LONG_PAGE_BYTES.min(BYTES_PER_MS * farthest.as_millis() as u64);
+    PAGE_BYTES.max(for_distance.min(match_bytes / PAGES_PER_MATCH) as usize)
 }
 
 /// Goes on with the pages that waited for this block, or sends them as they are if it could not be

@@ -1,11 +1,12 @@
 //! What a leader tells edges about their feeds and seats.
 
-use crate::cell::Cell;
-use ironfield_protocol::Seat;
+use crate::cell::{Cell, create_call};
+use ironfield_core_host::{Call, Reply};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::limits::WINDOW_INPUTS;
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::upstream::{Epoch, FeedId, ToHost, Urgency};
+use ironfield_protocol::{MatchSpec, NodeId, Seat};
 
 fn attach(feed: u64, seat: u8) -> ToHost<'static> {
     ToHost::Attach {
@@ -191,4 +192,34 @@ fn no_leader_gives_out_input_numbers_that_an_earlier_one_has() {
     }
     let is_clear = |a: &u32, b: &u32| a + (WINDOW_INPUTS as u32) < *b;
     assert!(cell.first_seqs.is_sorted_by(is_clear), "{:?}", cell.first_seqs);
+}
+
+/// A far edge gets one page in each round trip, and must gain on the match.
+#[test]
+fn a_minute_of_a_busy_match_takes_few_pages_across_regions() {
+    let mut cell = Cell::configured(3, |config| config.match_bytes_max = 64 << 20);
+    let Ok(Reply::Id(match_id)) = cell.call(NodeId(1), Call::Allocate) else { panic!("no id") };
+    let spec = MatchSpec { start_timeout_s: 0, seat_bytes_per_s: 250_000, ..Default::default() };
+    cell.call(NodeId(1), create_call(match_id, spec)).unwrap();
+    cell.watch(match_id, NodeId(1));
+    cell.run_ms(1000);
+    let (feed, urgency) = (FeedId(1000), Urgency::Player);
+    cell.tell(NodeId(1), &ToHost::Open { feed, match_id, from: None, urgency });
+    cell.tell(NodeId(1), &attach(1000, 0));
+    cell.lags.insert(NodeId(3), crate::ms(60));
+    cell.tell(NodeId(1), &ToHost::Act { feed, seat: Seat(0), action: Action::Ready });
+    for seq in 1..12_000 {
+        let action = Action::Input { seq, payload: &[0; 1000] };
+        cell.tell(NodeId(1), &ToHost::Act { feed, seat: Seat(0), action });
+        cell.run_ms(5);
+    }
+    let (wanted, mut got) = (Vec::from_iter(cell.turns.iter().map(|it| it.1.clone())), Vec::new());
+    assert_eq!(wanted.concat().len() / 1_000_000, 12);
+    while got.len() < wanted.len() {
+        assert!(cell.pages.len() < 70, "70 pages held {} turns", got.len());
+        cell.tell(NodeId(1), &ToHost::Fetch { feed, from: got.len() as u32, urgency });
+        cell.run_ms(20);
+        got.extend_from_slice(cell.pages.last().unwrap());
+    }
+    assert!(got.starts_with(&wanted));
 }
