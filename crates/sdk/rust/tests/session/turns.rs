@@ -161,3 +161,12 @@ fn a_slow_game_that_loses_its_edge_takes_its_seat_at_another() {
     let seq = rig.send(b"go");
     assert_eq!(rig.conns[1].input_seqs(), [seq]);
 }
+
+/// A known issue. Over UDP the transport notices, but a stream says nothing until it is read.
+#[test]
+#[should_panic(expected = "it has stayed with a dead edge")]
+fn a_slow_game_replaces_an_edge_that_has_gone_silent() {
+    let mut rig = far_behind();
+    rig.wait(30_000);
+    assert!(rig.conns.len() > 1, "it has stayed with a dead edge");
+}
