@@ -266,8 +266,11 @@ impl Leader {
 
     /// The time at which the leader next has an entry to propose.
     pub fn deadline(&self, consensus: &Consensus, cx: &Context) -> Time {
-        let for_waiters =
-            if consensus.can_propose() { self.waiters.entry_due() } else { Time::NEVER };
+        let for_waiters = if consensus.can_propose() {
+            self.waiters.entry_due(consensus.log().last().index)
+        } else {
+            Time::NEVER
+        };
         self.close_due(consensus, cx).min(for_waiters.max(cx.now))
     }
 

@@ -170,7 +170,8 @@ impl Host {
         {
             return;
         }
-        if matches!(message, ToHost::Attach { .. } | ToHost::Confirm { .. }) {
+        if matches!(message, ToHost::Attach { .. } | ToHost::Confirm { .. } | ToHost::Signal { .. })
+        {
             // The answer waits for an entry to commit. Waking the group proposes one now,
             // instead of with the next turn.
             self.replicas.wake(group);

@@ -238,7 +238,8 @@ impl Leading<'_> {
 
     /// Gives an entry to the waiters that need one, and refuses those that have waited too long.
     pub(super) fn tick_calls(&mut self) {
-        if self.cx.now >= self.leader.waiters.entry_due() && self.consensus.can_propose() {
+        let entry_due = self.leader.waiters.entry_due(self.consensus.log().last().index);
+        if self.cx.now >= entry_due && self.consensus.can_propose() {
             self.leader.waiters.note_shared_entry(self.cx.now);
             self.propose_for_unconfirmed();
         }
@@ -265,6 +266,7 @@ impl Leading<'_> {
 
     /// Answers the waiters for the entry at `index`, which has just been applied.
     pub(super) fn answer_waiters(&mut self, index: u64, outcome: &Outcome) {
+        self.leader.waiters.signals.send_confirmed(index, self.cx);
         for waiter in std::mem::take(&mut self.leader.waiters.ending) {
             match waiter.asker {
                 // One more entry saves that the last turn is committed, so that no hold will doubt it.

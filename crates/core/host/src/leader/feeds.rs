@@ -77,7 +77,11 @@ impl Leading<'_> {
                 sequencer.report_outcome(seat, outcome, is_early, played);
             }
             ToHost::Signal { seat, to, payload, .. } if subscribers.holder(seat) == Some(feed) => {
-                return subscribers.signal(seat, to, payload, sequencer.departed(), self.cx);
+                let departed = sequencer.departed();
+                if let Some(signal) = subscribers.admit_signal(now, seat, to, payload, departed) {
+                    self.leader.waiters.signals.push(self.consensus.log().last().index, signal);
+                }
+                return;
             }
             ToHost::Parts { seat, turn, hash, parts, .. }
                 if subscribers.holder(seat) == Some(feed) =>

@@ -3,6 +3,7 @@
 use crate::api::call::{CallId, Refusal};
 use crate::context::Context;
 use crate::feeds::Feed;
+use crate::leader::signals::WaitingSignals;
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::{FeedCloseReason, ToEdge};
 use ironfield_protocol::{MatchId, NodeId, Seat, Time};
@@ -25,6 +26,7 @@ pub struct Waiters {
     pub(super) by_index: VecDeque<(u64, Waiter)>,
     /// Those that wait for a later turn: a match's last, or the one that shows an official's order.
     pub(super) ending: Vec<Waiter>,
+    pub(super) signals: WaitingSignals,
 }
 
 impl Waiters {
@@ -33,11 +35,11 @@ impl Waiters {
     }
 
     /// When those with no entry of their own should be given one.
-    pub(super) fn entry_due(&self) -> Time {
+    pub(super) fn entry_due(&self, last_index: u64) -> Time {
         let spaced = self.spent_until - (ENTRIES_AT_ONCE - 1) * ENTRY_EVERY;
         let due =
             |it: &Waiter| if matches!(it.asker, Asker::Api(..)) { Time::ZERO } else { spaced };
-        self.unconfirmed.iter().map(due).min().unwrap_or(Time::NEVER)
+        self.unconfirmed.iter().map(due).fold(self.signals.entry_due(last_index), Time::min)
     }
 
     pub(super) fn note_shared_entry(&mut self, now: Time) {

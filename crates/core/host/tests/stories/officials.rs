@@ -236,9 +236,26 @@ fn nobody_is_attached_to_an_open_seat() {
     assert_eq!((cell.attached.len(), cell.displaced.len()), (0, 2));
 }
 
-/// A known issue. Only a round trip to a majority for each signal could tell the old leader.
 #[test]
-#[should_panic(expected = "signal_is_passed_on")]
+fn a_signal_does_not_wait_for_a_turn() {
+    let (mut cell, room, [leader, ..]) = playing();
+    cell.call(
+        leader,
+        Call::Officiate(room, Order::Pause { limit_s: 60, after: Default::default() }),
+    )
+    .unwrap();
+    cell.run_ms(1000);
+    let needs = Needs::met_by(Format::NEWEST).unwrap();
+    let to = [SEAT].into_iter().collect();
+    cov_mark::check_count!(signal_is_passed_on, 5);
+    for _ in 0..5 {
+        cell.tell(leader, &ToHost::Signal { needs, feed: FEED, seat: SEAT, to, payload: b"hi" });
+        cell.run_ms(30);
+    }
+    cell.run_ms(40);
+}
+
+#[test]
 fn a_deposed_leader_passes_on_no_signal_of_a_revoked_pass() {
     let (mut cell, room, [deposed, successor, _]) = playing();
     let frozen = cell.set_aside(deposed);
@@ -250,4 +267,5 @@ fn a_deposed_leader_passes_on_no_signal_of_a_revoked_pass() {
     let to = [SEAT].into_iter().collect();
     cov_mark::check_count!(signal_is_passed_on, 0);
     cell.tell(deposed, &ToHost::Signal { needs, feed: FEED, seat: SEAT, to, payload: b"hello" });
+    cell.run_ms(1000);
 }

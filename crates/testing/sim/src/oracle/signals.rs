@@ -3,10 +3,6 @@
 use super::Oracle;
 use ironfield_client::Signal;
 use ironfield_protocol::{PassGeneration, Seat, SeatSet, Time};
-use std::time::Duration;
-
-/// A leader that has been deposed may pass signals on for this long, unaware of a revocation.
-const DEPOSED_FOR: Duration = Duration::from_secs(1);
 
 /// A client of a match. A spectator has no seat.
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +38,7 @@ impl Oracle {
         let revoked_at = orders
             .revoked_at(seat, to.generation)
             .min(orders.revoked_at(signal.from, sent.from.generation));
-        let is_in_time = sent.at - DEPOSED_FOR < revoked_at || self.may_have_forgotten(to.room);
+        let is_in_time = sent.at < revoked_at || self.may_have_forgotten(to.room);
         self.expect("signal", is_right, || format!("{to:?} was not due {signal:?}"));
         self.expect("revocation", is_in_time, || {
             format!("{signal:?} to {to:?} used a revoked pass")
