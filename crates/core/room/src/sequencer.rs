@@ -36,6 +36,7 @@ use inputs::Inputs;
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{Action, SnapshotClaim, SnapshotHeader};
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::limits::{OUTCOME_BYTES_MAX, voting_turns};
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::upstream::{Epoch, StoredSnapshot, Withdrawal};
@@ -458,7 +459,10 @@ impl Sequencer {
     }
 
     fn flag_withdrawn_snapshots(&mut self) {
-        let owed = self.record.state.snapshot_votes.withdrawals.owed_flags();
+        // An edge of format 1 is not told that a match is ranked.
+        let is_ranked =
+            !self.record.state.results.players.is_empty() && Needs::<2>::met_by_scope().is_some();
+        let owed = self.record.state.snapshot_votes.withdrawals.owed_flags(is_ranked);
         let most = (WITHDRAWAL_FLAG_SEATS_MAX / self.spec.seats_provided_for()).max(1);
         for mut flag in Vec::from_iter(owed.take(most)) {
             // It leaves out the backers whose passes are revoked, which must make no majority of a few liars.

@@ -30,6 +30,11 @@ impl VoteHashes {
         holders(&self.firsts, hash)
     }
 
+    /// Whether [`VoteHashes::flag`] would leave out a revoked backer, and show no seat's second hash.
+    pub fn omits_a_backer(&self, hash: StateHash, barred: SeatSet) -> bool {
+        self.second.is_none() && !(self.holders(hash) & barred).is_empty()
+    }
+
     /// The flag that shows the clients of a withdrawn snapshot, which had `hash`, what the seats have
     /// said of its turn. There is none if no hashes differ, or if the last one `showed` as many.
     pub fn flag(

@@ -866,3 +866,33 @@ fn a_substitute_is_not_dropped_for_the_time_that_its_forerunner_was_away() {
     table.run(200);
     assert!(table.when(|it| matches!(it, Event::Dropped { .. }))[0] >= 190);
 }
+
+/// Seat 2 is outvoted, and the others vouch for the snapshot that it will reload. Seat 1 then gets a new pass.
+fn assert_a_reissue_flags_no_healed_desync(mut table: Table) {
+    table.reporting = seats(&[0, 1]);
+    table.run_through(100);
+    table.report(2, 100, 666);
+    table.run(5);
+    let turn = table.when(|it| *it == Event::SnapshotDue)[0];
+    (0..2).for_each(|seat| table.act(seat, Action::Vouch(claim(turn, TRUE, b"sound"))));
+    table.act(2, Action::Vouch(claim(turn, 666, b"diverged")));
+    table.reporting = seats(&[0, 1, 2]);
+    table.run(100);
+    let flagged = table.flagged();
+    reissue(&mut table, 1, None);
+    table.run(50);
+    assert_eq!(table.flagged(), flagged, "sound players are alarmed");
+}
+
+#[test]
+fn a_reissue_flags_no_healed_desync_of_a_ranked_match() {
+    let mut table = crate::forks::lobby(spec(3), &["ann", "bob", "cat"], Policy::default());
+    crate::forks::gather(&mut table);
+    assert_a_reissue_flags_no_healed_desync(table);
+}
+
+#[test]
+#[should_panic(expected = "sound players are alarmed")]
+fn a_reissue_flags_no_healed_desync_of_an_unranked_match() {
+    assert_a_reissue_flags_no_healed_desync(Table::playing(spec(3)));
+}
