@@ -66,8 +66,12 @@ impl Rpc for AtCore {
         }
         let slot = node.limits.take(Resource::CoreCall).await?;
         let stage = || node.membership.view().stage(node.info.cell).clone();
-        if matches!(self.0, Call::Allocate) && stage() >= Stage::Closed {
-            return Ok(Err(Refusal::Full));
+        match (&self.0, stage()) {
+            (Call::Allocate, stage) if stage >= Stage::Closed => return Ok(Err(Refusal::Full)),
+            (Call::Create { .. }, Stage::Sealed) => return Ok(Err(Refusal::Full)),
+            // An interrupted try has tied its key to this id. The match is in the archive, or was never made.
+            (Call::Create { .. }, Stage::Empty { .. }) => return Ok(Err(Refusal::NoSuchMatch)),
+            _ => {}
         }
         let is_create = matches!(self.0, Call::Create { .. });
         let result = node.host()?.core.call_holding(self.0, slot).await;

@@ -13,6 +13,7 @@ use crate::rpc::Rpc;
 use crate::{Error, Node, Result, archive};
 use futures_util::future::join_all;
 use ironfield_core_host::{Call, Reply, Role};
+use ironfield_protocol::format::{Format, OptionalSince};
 use ironfield_protocol::{CellId, NodeInfo};
 use ironfield_server_membership::{Bequest, CellRecord, Draft, Stage};
 use serde::{Deserialize, Serialize};
@@ -116,10 +117,17 @@ async fn confirm_empty(node: &Node, record: &CellRecord) -> Result<Vec<Bequest>>
 /// Finds the cells that could be this one's heir. The tokens are only a moment old, so a cell that
 /// sees them has the archive itself, and not a copy that may be partial or never be repaired.
 async fn find_sharers(node: &Node, bequests: Vec<Bequest>) -> Result<Vec<CellId>> {
-    let question = CouldInherit { cell: node.info.cell, bequests, is_forwarded: false };
+    let question =
+        CouldInherit { cell: node.info.cell, bequests, is_forwarded: false, format: None };
+    let format = Some(node.membership.versions().in_use());
+    let in_own_format = CouldInherit { format, ..question.clone() };
+    // A cell that is too old holds this one up only if it shares the archive.
+    let ask = async |cell| -> Result<bool> {
+        Ok(node.call_cell(cell, &question).await? && node.call_cell(cell, &in_own_format).await?)
+    };
     let mut others = node.membership.view().cells();
     others.retain(|&cell| cell != node.info.cell);
-    let answers = join_all(others.iter().map(|&cell| node.call_cell(cell, &question))).await;
+    let answers = join_all(others.iter().copied().map(ask)).await;
     let answers = Vec::from_iter(others.into_iter().zip(answers));
     let sharers =
         Vec::from_iter(answers.iter().filter(|it| matches!(it.1, Ok(true))).map(|it| it.0));
@@ -143,11 +151,18 @@ pub struct CouldInherit {
     bequests: Vec<Bequest>,
     /// The host is to answer only for itself.
     is_forwarded: bool,
+    /// The format in which `cell` has written its archive, if each host must speak that.
+    #[serde(default, with = "OptionalSince::<3>")]
+    format: Option<Format>,
 }
 
 impl Rpc for CouldInherit {
     const NAME: &str = "could-inherit";
     type Response = bool;
+
+    fn needs(&self) -> Format {
+        self.format.unwrap_or(Format::FIRST)
+    }
 
     async fn handle(self, node: &Node) -> Result<bool> {
         let seen = node.host()?.archive.store().tokens(self.cell).await.map_err(archive::failed)?;
@@ -259,7 +274,8 @@ async fn ensure_nothing_is_lost(node: &Node, cell: CellId, stage: &Stage) -> Res
         )));
     }
     // This cell may have moved its archive or changed its retention since.
-    let question = CouldInherit { cell, bequests: bequests.clone(), is_forwarded: false };
+    let question =
+        CouldInherit { cell, bequests: bequests.clone(), is_forwarded: false, format: None };
     let why = match question.handle(node).await {
         Ok(true) => return Ok(()),
         Ok(false) => "it no longer has that archive, or now keeps replays less long".into(),

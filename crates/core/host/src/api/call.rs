@@ -198,7 +198,7 @@ pub enum Refusal {
     LoadingInterrupted,
     /// The id that a creation was given is of a group that is gone. The archive may have the match.
     #[error(
-        "match {0} was never made, or is no longer in the archive, and its group has been disbanded; send the request again with a new Idempotency-Key"
+        "match {0} was never made, or is no longer in the archive, and its group or its cell takes no more matches; send the request again with a new Idempotency-Key"
     )]
     Disbanded(MatchId),
     #[error("the match has not ended")]

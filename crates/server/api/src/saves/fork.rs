@@ -40,11 +40,17 @@ impl Node {
         let mut fork = self.run_creation(wanted, making).await?;
         let turns = fork.parent.or(meant).ok_or_else(leader::unexpected)?.turns;
         let is_loading = fork.room.phase == Phase::Loading;
+        let from_parent = async || self.turns_of(&self.inspect(id).await?, Some(turns)).await;
         let log = match log.filter(|it| it.heritage.turns == turns) {
             Some(log) => log,
             None if is_loading || fork.turns_lost || fork.room.turns < turns => {
-                self.turns_of(&self.inspect(id).await?, Some(turns)).await?
+                from_parent().await?
             }
+            // A held fork gives out no turns, and may be waiting for the very players whose passes these are.
+            None if fork.held => match from_parent().await {
+                Ok(log) => log,
+                Err(_) => self.turns_of(&fork, Some(turns)).await?,
+            },
             None => self.turns_of(&fork, Some(turns)).await?,
         };
         if is_loading {

@@ -3,13 +3,15 @@
 use crate::archive_faults::folder;
 use crate::cells::{await_cells, init, join, start_etcd};
 use crate::lab::{Lab, text, until};
+use crate::openapi::Api;
 use crate::search::{Page, labels};
 use crate::upgrades::await_format;
 use ironfield_loadtest::cluster::{ChildGuard, disk};
-use ironfield_protocol::api::{FeedEvent, FeedPage, ProblemCode};
+use ironfield_protocol::api::{FeedEvent, FeedPage, MatchPage, ProblemCode};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, MatchId};
 use serde_json::json;
+use std::time::{Duration, Instant};
 
 const LEAVING: [u32; 3] = [21, 22, 23];
 
@@ -261,4 +263,48 @@ fn a_node_that_is_kept_to_format_1_shows_the_cut_offs_in_another_cells_feed() {
         first_page_has_it(21)?.then_some(())
     });
     assert!(until("a page", || first_page_has_it(11)), "the cut-off is skipped");
+}
+
+#[test]
+fn the_retry_of_an_interrupted_create_puts_no_match_in_a_cell_that_was_found_empty() {
+    let (lab, _etcd) = two_cells("--archive archive");
+    let create = |api: &Api, key: u64| {
+        api.unchecked("POST /v1/matches", Some(&key.to_string()), r#"{"cell": 2}"#.into())
+    };
+    let (api, mut hasty) = (lab.api(21), lab.api(21));
+    api.create("first", json!({ "cell": 2 }));
+    let began = Instant::now();
+    api.create("second", json!({ "cell": 2 }));
+    let step = began.elapsed().min(Duration::from_millis(100)) / 100;
+    // Some of these hang up once the key is tied, and before the match is made.
+    for key in 0..150 {
+        let patience = step * key as u32;
+        hasty.http = reqwest::blocking::Client::builder().timeout(patience).build().unwrap();
+        create(&hasty, key);
+    }
+    let live = || until("a list", || api.try_get::<MatchPage>("/v1/matches?cell=2")).matches;
+    until("the cell is empty", || {
+        live().iter().for_each(|it| drop(api.call(&format!("POST /v1/matches/{}/end", it.id))));
+        lab.run(11, "admin close-cell 2").status.success().then_some(())
+    });
+    (0..150).for_each(|key| drop(create(&api, key).unwrap()));
+    assert_eq!(live().len(), 0);
+}
+
+#[test]
+fn a_cell_is_not_retired_to_an_heir_that_does_not_speak_its_format() {
+    let (mut lab, _etcd) = two_cells("--archive archive --format-max=2");
+    await_format(&lab, LEAVING.into_iter(), Format::NEWEST);
+    until("it names the upgrade", || {
+        let output = lab.run(21, "admin close-cell 2");
+        assert!(!output.status.success());
+        text(&output).contains("until every node is upgraded").then_some(())
+    });
+    for id in [11, 12, 13] {
+        lab.kill(id);
+        lab.server(id).arguments.retain(|it| it != "--format-max=2");
+        lab.start(id);
+    }
+    close_and_stop(&mut lab);
+    lab.run_ok(11, "admin retire-cell 2");
 }

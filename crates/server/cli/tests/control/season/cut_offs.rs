@@ -239,3 +239,27 @@ fn a_reader_that_wants_no_cut_offs_is_not_told_that_it_has_caught_up_among_them(
     }
     assert_eq!(until("a page", || api.try_get::<FeedPage>("/v1/feed")).events, [last]);
 }
+
+#[test]
+fn the_retry_of_a_held_fork_gets_the_passes_of_the_players_whom_it_waits_for() {
+    let mut lab = Lab::new(false).with_cell("");
+    let api = lab.api(1);
+    let parent = api.create("parent", json!({}));
+    let (id, players) = (parent.status.id, Vec::from_iter(parent.passes.iter().map(play)));
+    api.status_once(id, |it| it.room.turns > 5);
+    let fork = || {
+        until("the fork is answered", || {
+            let line = format!("POST /v1/matches/{id}/fork");
+            let answer = api.try_send(&line, Some("fork"), "{}".into())?;
+            (answer.status != 503).then(|| answer.json::<Created>())
+        })
+    };
+    let first = fork().status;
+    restart_all(&mut lab, |lab, _| lab.markers.lose().unwrap());
+    api.status_once(id, |it| !it.held && it.room.turns > first.room.turns);
+    api.status_once(first.id, |it| it.held);
+    let again = fork();
+    assert_eq!((again.status.id, again.status.held, again.passes.len()), (first.id, true, 2));
+    end(&api, id);
+    players.into_iter().for_each(|player| drop(player.join().unwrap()));
+}
