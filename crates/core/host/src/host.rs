@@ -84,7 +84,7 @@ impl Host {
             // Written out again at once, so that the old files, whatever their state, can go.
             cx.wal.remains(now, group, log.as_ref(), damage.as_ref());
             founding.recent.push((group, now));
-            let recovery = Recovery::new(group, log, damage, &mut cx);
+            let recovery = Recovery::restored(group, log, damage, &mut cx);
             replicas.insert(group, Replica::Recovering(recovery));
         }
         let (allocations, periodic) = (Allocations::default(), PeriodicTasks::new(now));

@@ -102,6 +102,10 @@ pub struct Recovery {
     /// Any copy that reaches this far will do, as the surveys so far have found.
     requested: Option<Position>,
     log: Option<Log>,
+    /// Whether that is the log as it was read from the disk.
+    is_saved: bool,
+    /// An entry that a survey has shown to be committed.
+    committed: Option<Position>,
     /// The segments that it has made from a log which it gave up. That stays on disk until they are.
     salvaged: Vec<SegmentId>,
     repair: Repair,
@@ -126,6 +130,7 @@ pub fn answer(
     log: Option<&Log>,
     damage: Option<&Damage>,
     is_active: bool,
+    is_saved: bool,
     cx: &Context,
 ) -> Answer {
     let notes = &cx.wal.notes;
@@ -137,6 +142,8 @@ pub fn answer(
         lineage: log.checkpoint.lineage.clone(),
         has_taken_part: notes.has_taken_part(group),
         is_active,
+        is_saved,
+        committed: log.before(log.hard_state.commit + 1),
     });
     let doubt = cx.wal.doubt_about(group).filter(|_| log.is_none());
     let mut extent = damage.map(|damage| damage.extent);
@@ -173,6 +180,8 @@ impl Recovery {
             requested: None,
             term: log.as_ref().map_or(0, |log| log.hard_state.term),
             log,
+            is_saved: false,
+            committed: None,
             salvaged: Vec::new(),
             repair: Repair::new(damage),
             only_fell_behind: false,
@@ -184,6 +193,16 @@ impl Recovery {
             next_nudge: cx.now,
             next_warning: cx.now + WARN_EVERY / 2,
         })
+    }
+
+    /// Starts recovery from what has just been read from the disk.
+    pub fn restored(
+        group: GroupId,
+        log: Option<Log>,
+        damage: Option<Damage>,
+        cx: &mut Context,
+    ) -> Box<Recovery> {
+        Box::new(Recovery { is_saved: true, ..*Recovery::new(group, log, damage, cx) })
     }
 
     /// Starts recovery for a running replica whose leader no longer has the entries that it lacks.
@@ -203,6 +222,10 @@ impl Recovery {
 
     pub fn log(&self) -> Option<&Log> {
         self.log.as_ref()
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.is_saved
     }
 
     /// The highest term that this replica has heard of.
@@ -321,7 +344,8 @@ impl Recovery {
                 && past.forgotten(cx.cell.register.ages.of(host), *incarnation).is_empty()
         });
         let mut answers = answers.clone();
-        let own = answer(self.group, self.log.as_ref(), self.repair.damage(), false, cx);
+        let own =
+            answer(self.group, self.log.as_ref(), self.repair.damage(), false, self.is_saved, cx);
         answers.insert(cx.me(), own);
         let mut survey = Survey { me: cx.me(), answers };
         survey.set_aside_refused_logs();
@@ -397,7 +421,7 @@ impl Recovery {
             }
             Verdict::Assembled(log) => {
                 self.salvage(&log, cx);
-                self.log = Some(*log);
+                (self.log, self.is_saved) = (Some(*log), false);
                 self.ask_again(cx.now, cx);
             }
             Verdict::AskAgain { at } => self.ask_again(at, cx),
@@ -443,6 +467,7 @@ impl Recovery {
         }
         // A lost host that returns from now on must hear of this, even before the log has been copied.
         self.caveats = survey.caveats_after();
+        self.committed = survey.committed_before_a_hold();
         cx.wal.add_caveats(self.group, &self.caveats.clone().except_of(cx.me()));
         if !survey.is_vouched_for(best) && Needs::<2>::met_by(cx.formats.in_use).is_some() {
             if cx.cell.others().any(|host| !survey.answers.contains_key(&host)) {
@@ -465,7 +490,8 @@ impl Recovery {
 
     /// Whether the survey has set aside what this replica has.
     fn is_refused_by(&self, survey: &Survey, cx: &Context) -> bool {
-        let own = answer(self.group, self.log.as_ref(), self.repair.damage(), false, cx);
+        let own =
+            answer(self.group, self.log.as_ref(), self.repair.damage(), false, self.is_saved, cx);
         own.is_refused(cx.me(), &survey.caveats())
     }
 
@@ -529,6 +555,11 @@ impl Recovery {
         let hold_from = self.caveats.hold_from.max(cx.wal.notes.hold_from(self.group));
         log.hard_state.term = log.hard_state.term.max(self.term).max(hold_from);
         log.hard_state.vote = cx.me().0.into();
+        if let Some(at) =
+            self.committed.filter(|&at| log.get(at.index).is_some_and(|it| it.at == at))
+        {
+            log.hard_state.commit = log.hard_state.commit.max(at.index);
+        }
         let holders: Vec<_> = log.possible_members().all().collect();
         tracing::debug!(group = %self.group, last = ?log.last(), log.hard_state.commit, ?holders, "taking up a log");
         if !self.only_fell_behind && is_learner(&log, cx) {
@@ -542,7 +573,7 @@ impl Recovery {
         {
             cx.segments.set_given_up(self.group, &given_up);
         }
-        self.log = Some(log);
+        (self.log, self.is_saved) = (Some(log), false);
         self.step = Step::Fetching;
     }
 }

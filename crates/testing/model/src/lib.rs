@@ -56,6 +56,7 @@ pub enum Rule {
     AnswerCarriesTheHold,
     VoteCarriesTheHold,
     HoldCommitsNoTurnByItself,
+    CopiedEntryIsNotTakenForCommitted,
     SeatThatIsAheadCutsOff,
     SeatNamesItsLink,
     HoldAwaitsTheOtherSeats,

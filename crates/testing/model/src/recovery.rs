@@ -126,6 +126,7 @@ impl Spec {
         require(best.members.contains(node(me.host)))?;
         require(best.holder == node(source.host) && source.disk.log.last() >= best.last)?;
         let (last, mut caveats) = (best.last, survey.caveats_after());
+        let committed = self.committed_before_a_hold(&survey);
         let mut term = source.disk.term.max(survey.highest_term() as u8);
         if !self.keeps(Rule::UnprovenGroupHolds) {
             caveats = survey.caveats();
@@ -141,13 +142,31 @@ impl Spec {
         require(!survey.may_lack_a_committed_entry() || is_excused)?;
 
         let keeps_its_own = me.disk.log.exists() && !self.keeps(Rule::BestLogIsCopied);
-        let log = if keeps_its_own { &me.disk.log } else { &source.disk.log };
+        let mut log = if keeps_its_own { &me.disk.log } else { &source.disk.log }.clone();
+        if let Some(at) = committed
+            && let index = at.index as usize
+            && index <= log.entries.len()
+            && log.position(index) == at
+        {
+            log.commit = log.commit.max(index);
+        }
         let mut next = state.clone();
         let me = next.edit(id);
-        self.take_part(me, log.clone(), term);
+        self.take_part(me, log, term);
         me.disk.vote = Some(me.host).filter(|_| self.keeps(Rule::VoteIsSpent));
         me.disk.caveats = Caveats::of(&caveats);
         Some(next)
+    }
+
+    fn committed_before_a_hold(&self, survey: &Survey) -> Option<Position> {
+        let mut answers = survey.answers.clone();
+        if !self.keeps(Rule::CopiedEntryIsNotTakenForCommitted) {
+            answers
+                .values_mut()
+                .flat_map(|it| &mut it.holding)
+                .for_each(|it| it.term = it.last.term);
+        }
+        Survey { me: survey.me, answers }.committed_before_a_hold()
     }
 
     fn survey(&self, me: &Process, answers: &[Option<Arc<Disk>>]) -> Survey {
@@ -162,6 +181,8 @@ impl Spec {
                 lineage: Default::default(),
                 has_taken_part: disk.has_taken_part,
                 is_active: disk.is_active,
+                is_saved: true,
+                committed: disk.log.position(disk.log.commit),
             });
             for (member, invitation) in
                 holding.iter_mut().flat_map(|it| &mut it.members.invitations)

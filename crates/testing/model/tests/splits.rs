@@ -42,7 +42,9 @@ fn scenario_that_needs(rule: Rule) -> Option<&'static str> {
         SealKeepsOnlyCommittedTurns | CutOffIsNoTurn => "seal",
         UnprovenGroupHolds | SeatThatIsAheadCutsOff | HoldAwaitsTheOtherSeats => "two-backups",
         HoldTakesANewTerm | AnswerCarriesTheHold | VoteCarriesTheHold => "two-backups",
-        HoldCommitsNoTurnByItself => "backups-beside-an-unsaved-turn",
+        HoldCommitsNoTurnByItself | CopiedEntryIsNotTakenForCommitted => {
+            "backups-beside-an-unsaved-turn"
+        }
         SeatNamesItsLink => "backups-within-an-unsaved-turn",
         OnlyASeatAtTheEndConfirms => "backups-and-a-straggler",
         DroppedReplicaLeavesATombstone | TombstoneOutdatesALog => "moved-and-forgotten",

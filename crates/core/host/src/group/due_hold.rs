@@ -8,7 +8,10 @@ use crate::group::command::Command;
 use crate::group::hold::{Hold, KnownTurns};
 use crate::group::state::State;
 use crate::raft::consensus::Consensus;
+use crate::raft::log::{Body, Entry};
 use ironfield_protocol::format::Needs;
+use ironfield_protocol::turn::Turn;
+use ironfield_protocol::{MatchId, TurnNumber, frame};
 
 /// A hold that this replica must log before it leads in its present term.
 pub(super) enum DueHold {
@@ -29,7 +32,17 @@ impl DueHold {
     ) {
         if matches!(*self, DueHold::Applying(committed) if applied >= committed) {
             let live = state.rooms().map(|(_, hosted)| hosted).filter(|it| !it.is_over());
-            *self = DueHold::Ready(live.map(|it| (it.id, it.turns_served())).collect());
+            let mut known = KnownTurns::from_iter(live.map(|it| (it.id, it.turns_served())));
+            // Recorded turns are the same in any history.
+            for (id, turns) in
+                consensus.log().after(applied).filter_map(|it| recorded_turns(it, cx))
+            {
+                if state.find(id).map_or(true, |(_, it)| it.loading) {
+                    let known = known.entry(id).or_default();
+                    *known = turns.max(*known);
+                }
+            }
+            *self = DueHold::Ready(known);
         }
         if let (DueHold::Ready(known), Some(needs)) = (&*self, Needs::met_by(cx.formats.in_use)) {
             let hold = Hold { term: consensus.term(), id: cx.rng.u64(1..) };
@@ -39,4 +52,15 @@ impl DueHold {
             }
         }
     }
+}
+
+/// The match that this entry loads recorded turns into, and how many it then has.
+fn recorded_turns(entry: &Entry, cx: &Context) -> Option<(MatchId, TurnNumber)> {
+    let Body::Command(encoded) = &entry.body else { return None };
+    let (_, Command::Preload { id, turns, .. }) = cx.formats.newest.read_tagged(encoded).ok()?
+    else {
+        return None;
+    };
+    let last = Turn::parse(frame::each(turns).map_while(Result::ok).last()?).ok()?;
+    Some((id, last.number().saturating_add(1)))
 }

@@ -5,7 +5,7 @@
 use crate::group::hold::{Claims, Held, Waited};
 use crate::interface::InArchive;
 use ironfield_core_room::Room;
-use ironfield_protocol::{CutOffReason, SeatSet, Time};
+use ironfield_protocol::{CutOffReason, SeatSet, Time, TurnNumber};
 use std::time::Duration;
 
 /// How long the other seats have to object, once one has confirmed the log or if none need do so.
@@ -39,6 +39,10 @@ pub struct Hearing {
     pub logged: Claims,
     /// The seats whose first claim was of a turn in doubt, and came without its link.
     pub owing_links: SeatSet,
+    /// Of the claims to a turn in doubt, the highest that came without a link, and the highest with the log's own.
+    pub unlinked_turns: TurnNumber,
+    pub linked_turns: TurnNumber,
+    unlinked_at: Option<Time>,
     /// How long the room had waited by `timed_at`.
     pub waited: Waited,
     timed_at: Time,
@@ -59,6 +63,9 @@ impl Hearing {
             claims,
             logged: claims,
             owing_links: SeatSet::EMPTY,
+            unlinked_turns: 0,
+            linked_turns: 0,
+            unlinked_at: None,
             waited: Waited::default(),
             timed_at: now,
             log_time_at: now + LOG_TIME_EVERY,
@@ -149,7 +156,16 @@ impl Hearing {
             }
         };
         // Nobody returns to a match that has ended, so an old backup could end it again.
-        ((has_heard_all || has_waited) && !self.needs_the_archive).then_some(Verdict::PlayOn)
+        if !(has_heard_all || has_waited) || self.needs_the_archive {
+            return None;
+        }
+        // No majority of disks has that turn, so the seat may have had another in its place.
+        if self.unlinked_turns > self.linked_turns {
+            let waited = now - *self.unlinked_at.get_or_insert(now);
+            return (waited >= LAST_CLAIMS_WITHIN)
+                .then_some(Verdict::CutOff(CutOffReason::Unconfirmed));
+        }
+        Some(Verdict::PlayOn)
     }
 }
 

@@ -165,6 +165,11 @@ impl Consensus {
         self.log().hard_state.commit
     }
 
+    /// Whether all of the log is on this host's disk.
+    pub fn is_saved(&self, cx: &Context) -> bool {
+        !self.node.has_ready() && cx.wal.is_logged(self.newest_batch)
+    }
+
     /// Takes a peer's word that the entry `at` is committed, if this log has that very entry.
     pub fn learn_commit(&mut self, at: Position) {
         if self.commit_if_held(at) {
@@ -613,8 +618,10 @@ impl Consensus {
     fn send(&self, messages: &[Message], cx: &mut Context) {
         for message in messages {
             if let Some(mut ours) = RaftMessage::from_raft(message) {
-                if ours.kind == Kind::TakeOver {
-                    // With this the successor can apply the whole log before it is elected.
+                let is_hold_due = self.hold_from > self.log().last().term;
+                if ours.kind == Kind::TakeOver || ours.kind == Kind::PreVote && is_hold_due {
+                    // With this a successor can apply the whole log before it is elected, and a candidate that
+                    // ran all along learns what this replica's survey has shown.
                     ours.commit = self.log().before(self.node.raft.raft_log.committed + 1);
                 }
                 if matches!(ours.kind, Kind::AskVote | Kind::Vote) && self.hold_from > 0 {

@@ -8,7 +8,7 @@ use crate::raft::position::Position;
 use crate::recovery::caveats::Caveats;
 use crate::recovery::damage::Extent;
 use ironfield_protocol::NodeId;
-use ironfield_protocol::format::Since;
+use ironfield_protocol::format::{OptionalSince, Since};
 use serde::{Deserialize, Serialize};
 
 /// All that one host knows of one group. A host that never heard of the group has only an
@@ -59,6 +59,12 @@ pub struct Holding {
     pub has_taken_part: bool,
     /// Whether it is taking part now, and is not in recovery.
     pub is_active: bool,
+    /// Whether all of this log is on the host's disk.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub is_saved: bool,
+    /// The last entry that the replica knows to be committed.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub committed: Position,
 }
 
 /// What a host keeps of a replica that it has dropped.

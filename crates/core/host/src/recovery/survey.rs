@@ -134,6 +134,26 @@ impl Survey {
         tombstones.map(|tombstone| tombstone.at).max().unwrap_or_default()
     }
 
+    /// The last entry that the answers show to be committed, if the group must hold after the best log.
+    ///
+    /// No disk says that of the last entries before a power cut. But an entry is committed once a majority has saved
+    /// it in its own term. A voter in a later term may only have copied it, as from a deposed leader.
+    pub fn committed_before_a_hold(&self) -> Option<Position> {
+        let best = self.best().filter(|best| self.caveats_after().hold_from > best.last.term)?;
+        let voters = &best.members.voters;
+        let saved = voters.iter().filter_map(|voter| {
+            let held =
+                self.answers.get(voter).filter(|it| it.damage.is_none())?.holding.as_ref()?;
+            let is_in_its_term = held.term == best.last.term && held.last.term == best.last.term;
+            (held.is_saved && is_in_its_term && held.committed_voters == *voters)
+                .then_some(held.last)
+        });
+        let mut saved = Vec::from_iter(saved);
+        saved.sort_unstable();
+        let on_a_majority = saved.into_iter().nth_back(voters.len().max(REPLICAS) / 2);
+        self.holdings().map(|(_, held)| held.committed).chain(on_a_majority).max()
+    }
+
     /// All that the answers say of earlier recoveries.
     pub fn caveats(&self) -> Caveats {
         let mut all = Caveats::default();

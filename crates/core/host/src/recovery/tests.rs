@@ -35,6 +35,8 @@ fn answer(recovery: &mut Recovery, from: u32, nonce: u64, log: &Log, cx: &mut Co
         lineage: Default::default(),
         has_taken_part: true,
         is_active: true,
+        is_saved: true,
+        committed: Default::default(),
     });
     recovery.on_answer(NodeId(from), nonce, Answer { holding, ..restarted() });
     recovery.tick(cx);
@@ -140,6 +142,8 @@ fn is_log_lost(host_3_has_the_log: bool, learner: Extent) -> bool {
             lineage: Default::default(),
             has_taken_part: false,
             is_active: false,
+            is_saved: true,
+            committed: Default::default(),
         });
         recovery.on_answer(NodeId(3), nonce, Answer { holding, ..restarted() });
     } else {

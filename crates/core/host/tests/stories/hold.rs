@@ -9,7 +9,7 @@ use ironfield_protocol::registration::{Policy, Registration};
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{
-    CutOff, CutOffReason, Link, MatchId, MatchSpec, NodeId, PassGeneration, Seat,
+    CutOff, CutOffReason, Link, MatchId, MatchSpec, NodeId, PassGeneration, Seat, frame,
 };
 use std::collections::BTreeMap;
 
@@ -122,6 +122,16 @@ impl Story {
         let status = self.status();
         assert!(status.held);
         status.room.turns
+    }
+
+    /// One host never returns, so no majority of disks shows what only it and one other had saved.
+    fn cut_power_and_lose(&mut self, lost: NodeId) {
+        self.cell.stop(lost);
+        let others = HOSTS.into_iter().filter(|&host| host != lost);
+        others.clone().for_each(|host| self.cell.start(host));
+        self.cell.run_ms(3000);
+        self.cell.call(others.min().unwrap(), Call::AcceptLoss(lost)).unwrap();
+        self.cell.run_ms(3000);
     }
 
     fn restore(&mut self, backups: BTreeMap<NodeId, Disk>) -> u32 {
@@ -637,6 +647,7 @@ fn a_false_link_for_a_turn_that_is_known_to_be_saved_cuts_nothing_off() {
 fn a_claim_beyond_the_last_turn_that_an_ending_allows_voids_no_result() {
     let mut story = Story::playing();
     story.cell.archive_is_down = true;
+    story.cell.stop(HOSTS[2]);
     (0..3).for_each(|seat| story.give_outcome(seat));
     let has_ended = |story: &Story| {
         let turn = Turn::parse(&story.cell.turns.last().unwrap().1).unwrap();
@@ -645,7 +656,7 @@ fn a_claim_beyond_the_last_turn_that_an_ending_allows_voids_no_result() {
     while !has_ended(&story) {
         story.cell.run_ms(1);
     }
-    story.reboot();
+    story.cut_power_and_lose(HOSTS[1]);
     story.cell.archive_is_down = false;
     assert!(matches!(story.call(Call::Inspect(story.id)), Err(Refusal::Held(_))));
     story.claim(1, Some(9999));
@@ -656,7 +667,9 @@ fn a_claim_beyond_the_last_turn_that_an_ending_allows_voids_no_result() {
 #[test]
 fn a_seat_confirms_a_turn_that_is_in_doubt_only_with_its_link() {
     let mut story = Story::playing();
-    story.cut_power();
+    story.cell.stop(HOSTS[2]);
+    story.cell.run_ms(1000);
+    story.cut_power_and_lose(HOSTS[1]);
     let next_turn = story.seen();
     assert!(next_turn > story.cell.heads.last().unwrap().0, "no turn is in doubt");
     story.attach(0, Some(next_turn), None);
@@ -814,9 +827,7 @@ fn a_seat_that_had_other_turns_than_a_deposed_leaders_cuts_the_match_off_though_
     }
 }
 
-/// A known issue. With no link, these claims are those of seats that had the deposed leader's turns.
 #[test]
-#[should_panic(expected = "two copies of turn")]
 fn seats_that_send_no_link_do_not_confirm_a_deposed_leaders_turns() {
     let input = |it: &mut Story| it.act(0, Action::Input { seq: 5000, payload: b"unsaved" });
     let (mut story, saved) = with_a_deposed_leaders_turns(Story::playing(), input);
@@ -828,6 +839,54 @@ fn seats_that_send_no_link_do_not_confirm_a_deposed_leaders_turns() {
         story.cell.tell(story.leader(), &attach);
     }
     assert!(story.cut_off_within(3).turns <= saved);
+}
+
+#[test]
+fn a_seat_that_confirms_an_earlier_turn_does_not_vouch_for_one_that_sends_no_link() {
+    let input = |it: &mut Story| it.act(0, Action::Input { seq: 5000, payload: b"unsaved" });
+    let (mut story, saved) = with_a_deposed_leaders_turns(Story::playing(), input);
+    story.claim(0, Some(saved - 2));
+    story.attach(1, Some(saved + 2), None);
+    assert!(story.cut_off_within(35).turns <= saved);
+}
+
+#[test]
+fn after_a_true_power_cut_a_seat_confirms_its_last_turn_without_a_link() {
+    for rebooted in [&HOSTS[..], &HOSTS[..2], &HOSTS[1..]] {
+        for gap_ms in [0, 700] {
+            let mut story = Story::playing();
+            rebooted.iter().for_each(|&host| story.cell.stop(host));
+            for &host in rebooted.iter().rev() {
+                story.cell.run_ms(gap_ms);
+                story.cell.start(host);
+            }
+            story.cell.run_ms(5000);
+            assert!(story.status().held);
+            assert!(story.cell.heads.last().unwrap().0 >= story.seen(), "a saved turn is in doubt");
+            story.attach(0, Some(story.seen()), None);
+            story.cell.tell(story.leader(), &ToHost::Close { feed: story.cell.feed() });
+            story.assert_goes_on_within(31);
+        }
+    }
+}
+
+#[test]
+fn recorded_turns_are_never_in_doubt() {
+    let mut story = Story::playing();
+    let (leader, mut turns) = (story.leader(), Vec::new());
+    story.cell.turns.truncate(50);
+    story.cell.turns.iter().for_each(|(_, turn)| frame::put_bytes(&mut turns, turn));
+    let Ok(Reply::Id(id)) = story.call(Call::Allocate) else { panic!("no id") };
+    let (spec, (label, registration)) = (story.status().spec, Default::default());
+    story.cell.stop_watching();
+    story.call(Call::Create { id, spec, label, recorded: true, registration }).unwrap();
+    story.cell.stop(HOSTS[2]);
+    story.call(Call::Preload { id, turns: turns.into(), last: true }).unwrap();
+    story.cell.watch(id, leader);
+    story.id = id;
+    story.cut_power_and_lose(HOSTS[1]);
+    assert!(story.status().held);
+    assert_eq!(story.cell.heads.last().unwrap().0, 50);
 }
 
 #[test]

@@ -41,6 +41,8 @@ fn holder(has_taken_part: bool) -> Answer {
         lineage: Default::default(),
         has_taken_part,
         is_active: has_taken_part,
+        is_saved: true,
+        committed: Default::default(),
     };
     Answer { holding: Some(holding), ..wiped() }
 }
@@ -68,6 +70,22 @@ fn needed<const N: usize>(answers: [Answer; N]) -> Vec<u32> {
 fn needed_beside<const N: usize>(answers: [Answer; N], absences: [Absence; 6]) -> Vec<u32> {
     let cell = EVERY_HOST.map(NodeId).into_iter().zip(absences);
     survey(answers).needed(cell).iter().map(|it| it.0).collect()
+}
+
+#[test]
+fn an_entry_is_committed_if_a_majority_has_saved_it_in_its_own_term() {
+    let committed_beside = |change: fn(&mut Holding)| {
+        let [mut second, mut third] = [rebooted(), rebooted()];
+        change(second.holding.as_mut().unwrap());
+        third.holding.as_mut().unwrap().last = at(2, 7);
+        survey([rebooted(), second, third]).committed_before_a_hold().unwrap().index
+    };
+    assert_eq!(committed_beside(|_| {}), 10);
+    assert_eq!(committed_beside(|it| it.last = at(2, 9)), 9);
+    assert_eq!(committed_beside(|it| it.term = 3), 7);
+    assert_eq!(committed_beside(|it| it.is_saved = false), 7);
+    assert_eq!(committed_beside(|it| it.committed_voters.push(NodeId(4))), 7);
+    assert_eq!(committed_beside(|it| (it.term, it.committed) = (3, at(2, 8))), 8);
 }
 
 #[test]
