@@ -40,7 +40,8 @@ impl UnknownMatches {
         let (in_archive, cut_off) = (InArchive::Unknown, Progress::Unproven);
         let known =
             self.0.entry(room).or_insert(UnknownMatch { in_archive, answered_at: cx.now, cut_off });
-        if urgency == Urgency::Player {
+        // In an older format the API has denied the match, and must not be contradicted.
+        if urgency == Urgency::Player && Needs::<3>::met_by(cx.formats.in_use).is_some() {
             known.cut_off = known.cut_off.max(Progress::Due);
         }
         let answer = match (known.in_archive, Needs::met_by(cx.out.edge_format(edge))) {
