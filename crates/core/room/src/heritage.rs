@@ -134,12 +134,13 @@ fn departed_before(turn: &Turn) -> SeatSet {
     if is_binding { left } else { inherited }
 }
 
-/// The seats of which a live match's next turn will say `Left`, or an earlier one has.
+/// The seats of which a match's next turn would say `Left`, or an earlier one has. None is vacant once it is
+/// suspended or ending.
 fn departing(status: &RoomStatus) -> SeatSet {
     let seats = SeatSet::all(u8::MAX).iter().zip(&status.seats);
     let others = [Presence::Open, Presence::Dropped];
     let departing = seats.filter(|(_, it)| it.vacant && !others.contains(&it.presence));
-    departing.filter(|_| !status.phase.is_over()).map(|(seat, _)| seat).collect()
+    departing.map(|(seat, _)| seat).collect()
 }
 
 /// A match's seats at the turn from which another goes on. The default is that of a match with no past.

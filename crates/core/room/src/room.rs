@@ -377,7 +377,7 @@ impl Room {
             presence: state.presence(seat),
             lagging: state.lagging.contains(seat),
             reported_turn: state.reported[seat],
-            vacant: vacant.contains(seat) && state.ending.is_none(),
+            vacant: vacant.contains(seat) && state.ending.is_none() && !self.is_suspended(),
         });
         RoomStatus {
             phase: state.phase,

@@ -6,7 +6,7 @@ use ironfield_core_room::{
     Announcement, Heritage, HeritageError, LogReader, Order, OrderError, Room, UploadPolicy,
     Vacancy,
 };
-use ironfield_protocol::api::{Phase, Presence};
+use ironfield_protocol::api::{Phase, Presence, RoomStatus};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::registration::{Policy, Registration};
@@ -191,6 +191,22 @@ fn a_dropped_player_who_is_removed_and_replaced_in_the_last_pause_stays_gone_in_
     assign(&mut parent, 1, "eve").unwrap();
     parent.run(2);
     assert_ne!(cast(&fork(&parent, ALL)), "ann bob cat dan", "the fork expects a removed player");
+}
+
+#[test]
+fn a_seat_that_left_in_the_last_pause_of_a_cut_off_match_stays_gone_in_its_fork() {
+    let mut parent = playing(&["ann", "bob", "cat"], Policy::default());
+    parent.pause().unwrap();
+    parent.run(2);
+    parent.act(2, Action::Leave);
+    parent.run(2);
+    let mut reader = LogReader::new(parent.room.spec().clone(), ALL);
+    parent.turns.iter().for_each(|it| _ = reader.read(&Turn::parse(it).unwrap()).unwrap());
+    let status = RoomStatus { phase: Phase::CutOff, ..parent.room.status() };
+    let players = ["ann", "bob", "max"].map(String::from).into();
+    let mut registration = Registration { players, ..Registration::default() };
+    let passed_on = reader.finish(&parent.room.result(), Some(&status)).pass_on(&mut registration);
+    assert_eq!(passed_on, Err(HeritageError::SeatGone(Seat(2))));
 }
 
 #[test]
