@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import random
+import re
 import shutil
 import socket
 import ssl
@@ -143,8 +144,12 @@ class Cluster:
         """Returns the moment that `admin health` passes, as an operator's script would. It waits 90 s at most."""
         deadline = now() + 90_000
         while now() < deadline:
-            if (await self.health(next(self.rota)))[0]:
+            host = next(self.rota)
+            passes, said = await self.health(host)
+            if passes:
                 return True
+            if re.findall(r" \[(\w+)\]$", said, re.MULTILINE) == ["GroupsUntraced"]:
+                await self.admin(host, "accept-damage", "--untraced")
             await asyncio.sleep(0.05)
         return False
 

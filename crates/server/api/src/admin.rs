@@ -8,7 +8,7 @@ use crate::archive::Loss;
 use crate::drain::Drain;
 use crate::health::{CheckHealth, Evidence, listed};
 use crate::leader::AtCore;
-use crate::rpc::Rpc;
+use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
 use crate::{Error, Node, Result, removal, retirement};
 use ironfield_core_host::{Call, Overview, Refusal, Reply};
 use ironfield_protocol::api::Cluster;
@@ -120,19 +120,34 @@ impl Rpc for ReadVersion {
     type Response = u64;
 
     async fn handle(self, node: &Node) -> Result<u64> {
-        if let ReadVersion::Cell(cell) = self {
-            return Ok(retirement::version(node, cell).await);
+        match self {
+            ReadVersion::Cell(cell) => return Ok(retirement::version(node, cell).await),
+            ReadVersion::Untraced => return untraced_version(node).await,
+            _ => {}
         }
         let evidence = Evidence::gather(node).await;
         let version = |(_, core): (_, &Overview)| match self {
             ReadVersion::Host(id) => core.versions.iter().find(|it| it.0 == id).map(|it| it.1),
             ReadVersion::Group(id) => core.groups.iter().find(|it| it.id == id).map(|it| it.term),
             ReadVersion::LostKeyGroup => core.awaits_init.then_some(core.key_generation.into()),
-            ReadVersion::Untraced => Some(core.untraced),
-            ReadVersion::Cell(_) => None,
+            ReadVersion::Cell(_) | ReadVersion::Untraced => None,
         };
         Ok(evidence.cores().filter_map(version).max().unwrap_or(0))
     }
+}
+
+/// A cell has only a few orders about such losses in its life, so none is spent on a part of one.
+async fn untraced_version(node: &Node) -> Result<u64> {
+    let deadline = Instant::now() + FAILOVER_TIMEOUT;
+    while Instant::now() < deadline {
+        if let Some(version) = Evidence::gather(node).await.untraced() {
+            return Ok(version);
+        }
+        tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+    }
+    Err(nothing_changed(
+        "a host has yet to learn what its disk has lost; first do whatever else `ironfield admin health` asks",
+    ))
 }
 
 pub fn nothing_changed(why: impl Display) -> Error {

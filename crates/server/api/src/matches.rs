@@ -66,10 +66,10 @@ async fn status_after(node: &Node, id: MatchId, call: Call) -> Result<MatchStatu
     let lookup = async {
         let otherwise = match AtLeader(call).handle(node).await {
             Ok(Ok(reply)) => return unless_outranked(node, status_in(reply)?).await,
-            Ok(Err(sealed @ Refusal::Sealed(_))) => {
-                let archived = archived_status(node, id, gone(sealed.clone())).await;
+            Ok(Err(lost @ (Refusal::Sealed(_) | Refusal::MayBeLost(_)))) => {
+                let archived = archived_status(node, id, gone(lost.clone())).await;
                 return archived.map_err(|error| match error.code() {
-                    ProblemCode::NotFound => sealed.into(),
+                    ProblemCode::NotFound => Error::conflict(lost),
                     _ => error,
                 });
             }
@@ -138,8 +138,8 @@ pub fn unless_cut_off(status: MatchStatus) -> Result<MatchStatus> {
 pub fn gone(refusal: Refusal) -> Error {
     match refusal {
         Refusal::Archived => Error::not_found("the archive no longer has it: see its retention"),
-        // Only `Inspect` may call it cut off, once the whole archive has been read.
-        Refusal::Sealed(_) => Error::not_found(refusal),
+        // Only `Inspect` may call it lost, once the whole archive has been read.
+        Refusal::Sealed(_) | Refusal::MayBeLost(_) => Error::not_found(refusal),
         other => other.into(),
     }
 }

@@ -135,9 +135,10 @@ impl Transfer for Download {
                 return Err(crate::archive::failed(error));
             }
             match node.find_archived(self.0, Part::Replay, otherwise).await {
-                Err(error) if is_settled => return Err(error),
                 Err(error)
-                    if error.code() == ProblemCode::Unavailable && Instant::now() < deadline =>
+                    if error.code() == ProblemCode::Unavailable
+                        && !is_settled
+                        && Instant::now() < deadline =>
                 {
                     tokio::time::sleep(RETRY_DELAY).await;
                 }

@@ -167,6 +167,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     for problem in other_keys(&own_key_digests(&args.remote)?, &cluster.key_digests) {
         problem.add_to(&mut cluster.problems, &mut cluster.problem_names);
     }
+    // A zone may return on blank disks with no command, and what is left in doubt then looks the same.
+    if cluster.untraced_loss && !has_zones(&cluster) {
+        let problem = ProblemName::GroupsUntraced.says(UNTRACED_LOSS);
+        problem.add_to(&mut cluster.problems, &mut cluster.problem_names);
+    }
     if args.json {
         println!("{}", serde_json::to_string_pretty(&cluster)?);
     } else {
@@ -174,6 +179,13 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     }
     let is_unwell = matches!(args.command, Command::Health { .. }) && !cluster.problems.is_empty();
     Ok(ExitCode::from(u8::from(is_unwell)))
+}
+
+const UNTRACED_LOSS: &str = "A group may be gone without a trace, so searches name this cell as incomplete. \
+    Once no lost disk will come back, run `ironfield admin accept-damage --untraced`.";
+
+fn has_zones(cluster: &Cluster) -> bool {
+    !zones::survivable(cluster.nodes.iter().map(|node| &node.info)).is_empty()
 }
 
 type KeyDigests = BTreeMap<String, String>;
@@ -275,13 +287,10 @@ fn print(cluster: &Cluster) {
             "\nThis cell is only a trial: all of its hosts are on one machine, and would be lost with it."
         );
     }
-    if cluster.untraced_loss {
-        println!(
-            "\nA group may be gone without a trace, so searches name this cell as incomplete. Once no \
-             lost disk will come back, run `ironfield admin accept-damage --untraced`."
-        );
+    let has_zones = has_zones(cluster);
+    if cluster.untraced_loss && has_zones {
+        println!("\n{UNTRACED_LOSS}");
     }
-    let has_zones = !zones::survivable(nodes.iter().map(|node| &node.info)).is_empty();
     match problems.is_empty() {
         true if has_zones => {
             println!("\nAll is well. It is safe to take one host away, or one whole zone.")

@@ -99,6 +99,14 @@ impl Evidence {
         self.cores().filter(|(_, core)| hears(core)).map(|(host, _)| host).collect()
     }
 
+    /// The version of the losses that left no trace, once it is settled. A host notes its own only when its doubt ends.
+    pub fn untraced(&self) -> Option<u64> {
+        let version = self.cores().next()?.1.untraced;
+        self.cores()
+            .all(|(_, core)| core.untraced == version && !core.is_in_doubt)
+            .then_some(version)
+    }
+
     pub fn groups(&self) -> Vec<GroupStatus> {
         groups::statuses(self)
     }

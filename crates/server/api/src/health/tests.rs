@@ -112,6 +112,18 @@ fn an_absence_of_complaints_is_not_enough() {
 }
 
 #[test]
+fn untraced_losses_have_no_version_to_accept_until_every_host_has_noted_its_own() {
+    let mut cell = sound_cell();
+    (1..=3).for_each(|host| core(&mut cell, host).untraced = 7);
+    core(&mut cell, 2).is_in_doubt = true;
+    assert_eq!(cell.untraced(), None);
+    (core(&mut cell, 2).is_in_doubt, core(&mut cell, 2).untraced) = (false, 5);
+    assert_eq!(cell.untraced(), None);
+    (1..=3).for_each(|host| core(&mut cell, host).untraced = 5);
+    assert_eq!(cell.untraced(), Some(5));
+}
+
+#[test]
 fn a_missing_segment_is_a_problem() {
     assert_reported("Segments that host 2 lacks", |cell| core(cell, 2).segments_missing = 1);
 }

@@ -5,7 +5,7 @@ use crate::lab::{Lab, until};
 use crate::openapi::{Answer, Api};
 use crate::saves::post;
 use ironfield_protocol::MatchId;
-use ironfield_protocol::api::Created;
+use ironfield_protocol::api::{Created, ProblemCode};
 use ironfield_server_net::keys::Scope;
 use serde_json::json;
 
@@ -17,17 +17,38 @@ fn says(answer: Option<Answer>, words: &str) -> bool {
     answer.is_some_and(|it| String::from_utf8_lossy(&it.body).contains(words))
 }
 
-#[test]
-fn a_leader_is_not_asked_again_and_again_for_a_replay_that_it_says_may_be_lost() {
+const MAY_BE_LOST: &str = "from before it was created";
+
+/// A cell after a power cut, and an id that its group can therefore not deny.
+fn with_an_id_that_may_be_lost() -> (Lab, MatchId) {
     let mut lab = Lab::new(false).with_cell("");
     let api = lab.api(1);
     let lobby = api.create("lobby", json!({ "spec": { "start_timeout_s": 600 } })).status.id;
     (1..=3).for_each(|host| lab.kill(host));
     lab.markers.lose().unwrap();
     (1..=3).for_each(|host| lab.start(host));
-    let may_be_lost = |id, part| says(get(&api, id, part), "from before it was created");
     let mut ids = (1..).map(|number| MatchId::new(lobby.cell(), lobby.group(), number));
-    let unknown = until("an id is not denied", || ids.next().filter(|&id| may_be_lost(id, "")));
+    let may_be_lost = |&id: &MatchId| says(get(&api, id, ""), MAY_BE_LOST);
+    (lab, until("an id is not denied", || ids.next().filter(may_be_lost)))
+}
+
+#[test]
+fn a_match_that_may_be_lost_gets_a_final_answer_but_only_from_the_whole_archive() {
+    let (mut lab, id) = with_an_id_that_may_be_lost();
+    let api = lab.api(1);
+    for part in ["", "/replay", "/timeline", "/forks", "/divergences/0"] {
+        let answer = until("it is answered", || get(&api, id, part).filter(|it| it.status != 503));
+        answer.assert_refused(409, ProblemCode::Conflict, MAY_BE_LOST);
+    }
+    lab.kill(3);
+    assert_eq!(get(&api, id, "").unwrap().status, 503);
+}
+
+#[test]
+fn a_leader_is_not_asked_again_and_again_for_a_replay_that_it_says_may_be_lost() {
+    let (lab, unknown) = with_an_id_that_may_be_lost();
+    let api = lab.api(1);
+    let may_be_lost = |id, part| says(get(&api, id, part), MAY_BE_LOST);
 
     // Each question to a leader is an entry in its log.
     let logged = || lab.metric(1, "ironfield_log_bytes_total");

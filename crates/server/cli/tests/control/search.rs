@@ -2,7 +2,7 @@
 
 use crate::archive::{HASTY, plan_s3, start_s3};
 use crate::archive_faults::{archive_a_match, folder};
-use crate::lab::{Lab, until};
+use crate::lab::{Lab, text, until};
 use crate::openapi::Api;
 use crate::seaweed::{IN_BUCKET, Seaweed};
 use crate::wiped_hosts::wipe;
@@ -133,9 +133,12 @@ fn a_search_is_incomplete_while_a_group_may_be_gone_without_a_trace() {
     (1..=3).for_each(|host| lab.start(host));
     lab.await_members(1, 3);
     assert_is_never_denied(&lab.api(1), "label=lost");
-    assert!(lab.run_ok(1, "admin health").contains("accept-damage --untraced"));
+    let health = lab.run(1, "admin health");
+    assert!(text(&health).contains("accept-damage --untraced"));
+    assert_eq!(health.status.code(), Some(1));
     lab.run_ok(2, "admin accept-damage --untraced");
     assert_eq!(labels(&lab.api(1), "label=lost"), [""; 0]);
+    until("all is well", || lab.run(1, "admin health").status.success().then_some(()));
 }
 
 #[test]
