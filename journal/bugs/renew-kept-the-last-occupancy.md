@@ -7,6 +7,7 @@
 - A game that took its seat back was told `InputSaved` for inputs that were in no turn.
 - One that was assigned its seat again, and renewed before it had failed, could never send.
 - `renew` lost the seat again to a game that had started under 30 s before.
+- One that had failed for another reason than `Displaced` kept its login, and failed again if another game had used the new pass.
 - A former occupancy's inputs, outcome, `Finish` and `Leave` were sent in the new one.
 
 ## Cause
@@ -15,7 +16,7 @@ Only a client's first `Welcome` set its input numbers, so the other game's old i
 
 ## Fix
 
-The first `Welcome` of each pass or login sets the numbers and begins the occupancy, and a new login has a new grace. No turn saves an input that was first sent after it closed.
+The first `Welcome` of each pass or login sets the numbers and begins the occupancy, any failure ends a login, and a new login has a new grace. No turn saves an input that was first sent after it closed.
 
 A first version also held old inputs and goodbyes back until the missed turns showed whether the seat had been assigned anew. A review found that it could block the outbox for good, if the old connection had already brought the `Assigned`. It also held back `Ready` and votes to resume, kept a stale outcome, and dropped a goodbye that was given just after `renew`. That part was taken out.
 

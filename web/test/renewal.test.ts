@@ -2,9 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { items, scripted } from "./support/script.js";
+import { framed, items, scripted } from "./support/script.js";
 
-const DISPLACED = 4;
+const [DISPLACED, BAD_TICKET] = [4, 7];
 const [LEFT, ASSIGNED] = [items.left(0), Uint8Array.of(3, 0, 0)];
 const payload = Uint8Array.of(7);
 const pass = (ticket: string) => ({ match_id: "", seat: 0, ticket, edges: [] });
@@ -51,4 +51,14 @@ test("a game that is renewed before it fails does not take a substitute's `left`
   newest().open().welcome({ head: 4 });
   newest().turns(...[LEFT, ASSIGNED, LEFT, ASSIGNED].map((it) => log.add(it)));
   assert.equal(client.canSend, true);
+});
+
+test("a game that has failed for any reason is renewed with a new login", (t) => {
+  const { client, newest, wait } = scripted(t);
+  newest().open().welcome().reset();
+  for (wait(100); !client.isOver; wait(100)) newest().open().bye(BAD_TICKET);
+  client.renew(pass("U"));
+  const heard = newest().open().welcome({ firstSeq: 9000 }).heardAll();
+  const isNamed = (firstSeq: number) => heard.includes(framed({ kind: "login", firstSeq })[0]!);
+  assert.deepEqual([1, 9000].map(isNamed), [false, true]);
 });

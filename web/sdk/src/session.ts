@@ -389,7 +389,7 @@ export class Session {
 
   fail(why: Failure["why"], turns?: number): void {
     // Only `renew` makes it try again, which is then the player's choice to take the seat back.
-    if (why === "displaced") this.login = null;
+    this.login = null;
     this.stop("failed");
     this.notify({ kind: "failed", failure: new Failure(why, turns) });
   }

@@ -29,7 +29,7 @@ use crate::standby::Standby;
 use crate::upload::Uploads;
 use crate::{Failure, Notice, Stats, WrongPass};
 use ironfield_protocol::Pass;
-use ironfield_protocol::client::{ClientMessage, CloseReason, Start};
+use ironfield_protocol::client::{ClientMessage, Start};
 use ironfield_protocol::{Link, MatchId, MatchSpec, NodeId, Seat, Time, TurnNumber};
 use std::time::Duration;
 
@@ -398,9 +398,7 @@ impl Session {
     fn fail(&mut self, failure: Failure) {
         self.state = SessionState::Failed;
         // Only `renew` makes it try again, which is then the player's choice to take the seat back.
-        if failure == Failure::Closed(CloseReason::Displaced) {
-            self.route.login = None;
-        }
+        self.route.login = None;
         self.close_all();
         self.out.notify(Notice::Failed(failure));
     }

@@ -4,7 +4,7 @@ use crate::rig::{FIRST_SEQ, Rig, SEAT, SILENCE_MS, pass};
 use ironfield_client::{Notice, SendError};
 use ironfield_protocol::Pass;
 use ironfield_protocol::client::{
-    Action, ClientMessage, CloseReason, SUPERSEDED, ServerMessage, Welcome,
+    Action, Aside, ClientMessage, CloseReason, SUPERSEDED, ServerMessage, Welcome,
 };
 use ironfield_protocol::turn::Event;
 
@@ -103,4 +103,17 @@ fn inputs_and_goodbyes_go_again_under_a_new_pass_only_in_the_same_occupancy() {
         assert_eq!(rig.notices.contains(&Notice::InputLost { seq }), !is_same);
         assert_eq!(rig.session.send(rig.now, b"b").is_ok(), !is_same);
     }
+}
+
+#[test]
+fn a_game_that_has_failed_for_any_reason_is_renewed_with_a_new_login() {
+    let mut rig = Rig::playing(1);
+    while !rig.session.is_over() {
+        rig.bye(rig.newest(), CloseReason::BadTicket);
+    }
+    renew(&mut rig, "reissued");
+    welcome(&mut rig);
+    let mut logins = rig.conns[rig.newest()].asides();
+    logins.retain(|it| matches!(it, Aside::Login(_)));
+    assert_eq!(logins, [Aside::Login(LATER_SEQ)]);
 }
