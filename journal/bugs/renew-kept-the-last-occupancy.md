@@ -22,6 +22,8 @@ A first version also held old inputs and goodbyes back until the missed turns sh
 
 A pass now names its `occupancy`, so `renew` knows at once, and nothing is held back. It drops the old goodbyes, and keeps the old inputs only to tell their fate. A pass from a server of the last release has no such number, and is taken for one of the same occupancy.
 
+The random test then found that a backlog which is dropped leaves the client's numbers ahead of the room's, where the next game's can meet them. Such a client now joins once more, which raises the room's.
+
 ## Test
 
 `crates/sdk/rust/tests/session/renewal.rs` and `web/test/renewal.test.ts`, the random tests `crates/sdk/rust/tests/session/random.rs` and `web/test/random.test.ts`, and `a_pass_counts_the_players_who_have_had_its_seat`.

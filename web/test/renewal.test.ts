@@ -62,3 +62,16 @@ test("a game that has failed for any reason is renewed with a new login", (t) =>
   const isNamed = (firstSeq: number) => heard.includes(framed({ kind: "login", firstSeq })[0]!);
   assert.deepEqual([1, 9000].map(isNamed), [false, true]);
 });
+
+test("a new occupancy joins again if its old backlog has outrun the room's numbers", (t) => {
+  const { client, newest, wait } = scripted(t);
+  newest().open().welcome();
+  for (let count = 0; count < 1000; count++) client.send(payload);
+  for (const occupancy of [0, 1]) client.renew({ ...pass(`2.${occupancy}`), occupancy });
+  for (const firstSeq of [513, 1025]) {
+    assert.equal(client.canSend, false);
+    wait(100);
+    newest().open().welcome({ firstSeq });
+  }
+  assert.equal(client.send(payload), 1025);
+});

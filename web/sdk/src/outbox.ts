@@ -41,6 +41,8 @@ interface HeldIntent {
 
 export class Outbox {
   private nextSeq = 0;
+  /** The last `firstSeq` that was too low for a new occupancy. */
+  private declinedSeq = 0;
   private inputs: Pending[] = [];
   /** The inputs of an earlier occupancy. They are never sent again, but a turn that has yet to arrive may hold them. */
   private readonly formerInputs: Pending[] = [];
@@ -86,6 +88,16 @@ export class Outbox {
 
   numberFrom(seq: number): void {
     this.nextSeq = Math.max(this.nextSeq, seq);
+  }
+
+  /**
+   * Whether a new occupancy should join again for a higher `firstSeq`, while those still rise. Its old backlog
+   * has used up numbers that the room never saw, so the seat's next game could be given those that follow.
+   */
+  declines(firstSeq: number): boolean {
+    const hasRisen = firstSeq > this.declinedSeq;
+    this.declinedSeq = firstSeq;
+    return firstSeq < this.nextSeq && hasRisen;
   }
 
   pushInput(payload: Uint8Array): number {

@@ -441,13 +441,17 @@ export class Session {
     if (outdated || Object.values(spec).some((value, at) => value !== known[at])) {
       throw new Malformed("a welcome that does not fit what came before");
     }
+    const isNewOccupancy = this.seatedFrom === Infinity;
+    if (isNewOccupancy && this.outbox.declines(firstSeq)) {
+      return void this.route.closedByEdge(conn, "unreachable");
+    }
     this.route.adopt(conn, silenceMs);
     if (this.settings.standby) this.standby.welcomed(performance.now(), conn.node);
     this.notify({ kind: "connected", node: conn.node, again: this.welcomes > 0 });
     if (this.isJoining) {
       [this.isJoining, this.hasJoined] = [false, true];
       // The pass of an assigned seat always needs version 2, but a substitute's may not.
-      if (versionFor(this.ticket) > 1 || this.seatedFrom === Infinity) {
+      if (versionFor(this.ticket) > 1 || isNewOccupancy) {
         [this.seatedFrom, this.departure] = [head, null];
       }
       this.outbox.numberFrom(firstSeq);

@@ -58,6 +58,8 @@ pub(crate) struct Intents {
 
 pub(crate) struct Outbox {
     next_seq: InputSeq,
+    /// The last `first_seq` that was too low for a new occupancy.
+    declined_seq: InputSeq,
     inputs: VecDeque<Pending>,
     input_bytes: usize,
     /// The inputs of an earlier occupancy. They are never sent again, but a turn that has yet to arrive may hold them.
@@ -95,6 +97,7 @@ impl Outbox {
     pub fn new() -> Outbox {
         Outbox {
             next_seq: 0,
+            declined_seq: 0,
             inputs: VecDeque::new(),
             input_bytes: 0,
             former_inputs: VecDeque::new(),
@@ -121,6 +124,13 @@ impl Outbox {
 
     pub fn number_from(&mut self, seq: InputSeq) {
         self.next_seq = self.next_seq.max(seq);
+    }
+
+    /// Whether a new occupancy should join again for a higher `first_seq`, while those still rise. Its old backlog
+    /// has used up numbers that the room never saw, so the seat's next game could be given those that follow.
+    pub fn declines(&mut self, first_seq: InputSeq) -> bool {
+        first_seq < self.next_seq
+            && first_seq > std::mem::replace(&mut self.declined_seq, first_seq)
     }
 
     pub fn inputs_waiting(&self) -> usize {

@@ -190,6 +190,11 @@ impl Session {
         {
             return Err(ProtocolViolation);
         }
+        let is_new_occupancy = self.seated_from == TurnNumber::MAX;
+        if is_new_occupancy && self.outbox.declines(first_seq) {
+            self.drop_conn(now, conn);
+            return Ok(());
+        }
         self.route.adopt(now, conn, Duration::from_millis(silence_ms.into()), &mut self.out);
         if self.config.standby {
             self.standby.welcomed(now, node, &mut self.out);
@@ -199,7 +204,7 @@ impl Session {
         if std::mem::take(&mut self.is_joining) {
             self.has_joined = true;
             // The pass of an assigned seat always needs version 2, but a substitute's may not.
-            if version_for(&self.ticket) != VERSION || self.seated_from == TurnNumber::MAX {
+            if version_for(&self.ticket) != VERSION || is_new_occupancy {
                 (self.seated_from, self.departure) = (head, None);
             }
             self.outbox.number_from(first_seq);

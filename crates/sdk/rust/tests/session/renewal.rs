@@ -117,3 +117,17 @@ fn a_game_that_has_failed_for_any_reason_is_renewed_with_a_new_login() {
     logins.retain(|it| matches!(it, Aside::Login(_)));
     assert_eq!(logins, [Aside::Login(LATER_SEQ)]);
 }
+
+/// The room keeps the next game's numbers clear only of those that follow a `first_seq`.
+#[test]
+fn a_new_occupancy_joins_again_if_its_old_backlog_has_outrun_the_rooms_numbers() {
+    let mut rig = Rig::playing(1);
+    (0..1000).for_each(|_| _ = rig.send(b"a"));
+    let assigned = Pass { ticket: "2.new".into(), occupancy: Some(1), ..pass(Some(SEAT)) };
+    rig.session.renew(rig.now, assigned).unwrap();
+    rig.settle();
+    rig.welcome(1);
+    assert_eq!(rig.session.send(rig.now, b"a"), Err(SendError::NotJoined));
+    welcome(&mut rig);
+    assert_eq!(rig.send(b"a"), LATER_SEQ);
+}
