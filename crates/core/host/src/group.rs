@@ -18,7 +18,7 @@ mod standing;
 pub mod state;
 pub mod tablets;
 mod tail;
-mod vintage;
+pub mod vintage;
 
 use crate::api::call::{GroupView, RECENT_ELECTIONS, Role};
 use crate::context::Context;

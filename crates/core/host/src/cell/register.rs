@@ -11,8 +11,9 @@ use crate::cell::decisions::Decisions;
 use crate::cell::departures::Departures;
 use crate::cell::incarnation::{Incarnation, Incarnations};
 use crate::cell::untraced::Untraced;
+use crate::group::vintage::Vintage;
 use crate::raft::members::Members;
-use ironfield_protocol::format::Since;
+use ironfield_protocol::format::{OptionalSince, Since};
 use ironfield_protocol::{FoundingId, GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +36,9 @@ pub struct Register {
     pub sealed: BTreeSet<GroupId>,
     #[serde(default, with = "Since::<2>")]
     pub departures: Departures,
+    /// The tombstones of the groups that had had a hold. Their vintages show which ids can still be denied.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub disbanded_after_holds: BTreeMap<GroupId, Vec<Vintage>>,
 }
 
 /// The group that holds the cell's idempotency keys.
@@ -82,6 +86,9 @@ impl Register {
         self.untraced.merge(other.untraced);
         self.ages.merge(&other.ages);
         self.sealed.extend(other.sealed);
+        for (group, vintages) in other.disbanded_after_holds {
+            self.disbanded_after_holds.entry(group).or_insert(vintages);
+        }
         self.departures.merge(other.departures);
         self.departures.tidy(&self.decisions, &self.ages);
     }
@@ -99,8 +106,9 @@ impl Register {
             ages: _,
             sealed,
             departures,
+            disbanded_after_holds,
         } = self;
-        *departures != other.departures
+        (departures, disbanded_after_holds) != (&other.departures, &other.disbanded_after_holds)
             || (founding, key_group, incarnations, sealed)
                 != (&other.founding, &other.key_group, &other.incarnations, &other.sealed)
             || (first_heard, admissions, decisions, untraced)

@@ -18,7 +18,7 @@ const BACKUP_AGE_HOURS_MAX: u32 = 31 * 24;
 const WHOLE_HOURS_MAX: usize = 100 * 24;
 
 /// The id of a group's latest hold, and one hour of the group's age.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vintage {
     hold: u64,
     hour: u32,

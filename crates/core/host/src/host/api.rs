@@ -18,6 +18,20 @@ impl Host {
                     Err(refusal) => Err(refusal),
                 }
             }
+            Call::Inspect(room)
+            | Call::End(room)
+            | Call::Officiate(room, _)
+            | Call::Save(_, room, _)
+            | Call::Recording(room)
+                if let Some(needs) = Needs::met_by(cx.formats.in_use)
+                    && cx.cell.register.disbanded_after_holds.contains_key(&room.group()) =>
+            {
+                Err(if self.tombstone_cannot_deny(room) {
+                    Refusal::MayBeLost(needs)
+                } else {
+                    Refusal::NoSuchMatch
+                })
+            }
             Call::Create { id: room, .. }
             | Call::Preload { id: room, .. }
             | Call::Inspect(room)

@@ -10,7 +10,7 @@ use crate::ids::EdgeId;
 use crate::interface::Effect;
 use ironfield_protocol::NodeId;
 use ironfield_protocol::format::Format;
-use ironfield_protocol::upstream::{FeedCloseReason, FeedId, ToEdge, ToHost};
+use ironfield_protocol::upstream::{FeedCloseReason, FeedId, SEALED_TERM, ToEdge, ToHost};
 
 impl Host {
     /// Registers a new edge, and tells it which groups this host leads.
@@ -98,6 +98,15 @@ impl Host {
                 if cx.cell.is_sealed(room.group()) {
                     return self.open_sealed_feed(Feed { edge, id: feed }, room, from, urgency);
                 }
+                if self.tombstone_cannot_deny(room) {
+                    return self.unknown_matches.refuse(
+                        Feed { edge, id: feed },
+                        room,
+                        urgency,
+                        &mut self.cx,
+                    );
+                }
+                let cx = &mut self.cx;
                 let hint = cx.cell.last_leader(room.group()).filter(|&leader| leader != cx.me());
                 let is_disbanded = cx.cell.tombstones().contains(room.group());
                 let why = if is_disbanded {
@@ -135,7 +144,9 @@ impl Host {
                 | ToHost::FetchSnapshot { feed, .. }),
             ) => self.on_feed(edge, feed, message),
             Ok(ToHost::CheckGroup { group }) => {
-                if cx.cell.tombstones().contains(group) {
+                if cx.cell.register.disbanded_after_holds.contains_key(&group) {
+                    cx.out.edge(edge, &ToEdge::Leads { group, term: SEALED_TERM });
+                } else if cx.cell.tombstones().contains(group) {
                     cx.out.edge(edge, &ToEdge::Disbanded { group });
                 } else if cx.cell.is_sealed(group) {
                     self.on_sealed_group_sought(edge, group);

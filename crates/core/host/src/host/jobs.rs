@@ -7,7 +7,7 @@ use crate::interface::{Block, Done, SnapshotTask};
 use crate::leader::pages::block_read;
 use crate::pending::Purpose;
 use ironfield_core_room::{CheckedSnapshot, Sequencer};
-use ironfield_protocol::upstream::StoredSnapshot;
+use ironfield_protocol::upstream::{SEALED_TERM, StoredSnapshot};
 use ironfield_protocol::{MatchId, Time};
 
 impl Host {
@@ -71,7 +71,7 @@ impl Host {
             }
             Done::ArchiveAnswered { room, term, answer } => {
                 cx.pending.finish_archiving(room);
-                if cx.cell.is_sealed(room.group()) {
+                if term == SEALED_TERM {
                     self.unknown_matches.on_archive_answer(room, answer, cx.now);
                 } else if let Some(Replica::Active(group)) = self.replicas.wake(room.group())
                     && group.consensus.term() == term

@@ -73,6 +73,7 @@ impl Host {
         self.cx.out.sender.founding = register.founding;
         self.cx.cell.pass_over_removed_hosts();
         self.reuse_id(former.is_none());
+        self.bury_held_groups();
         if let Some((first, doubt)) = first.zip(self.cx.wal.doubt())
             && !doubt.since.contains(&first)
             && first >= self.cx.wal.notes.owned_up()

@@ -2,6 +2,7 @@
 
 use crate::api::call::{CallId, Refusal};
 use crate::context::Context;
+use crate::group::vintage::WholeMarks;
 use crate::host::replicas::Replicas;
 use crate::host::unknown_matches::UnknownMatches;
 use crate::ids::BatchNumber;
@@ -20,6 +21,8 @@ pub struct Host {
     pub(super) founding: Founding,
     /// The digest of the tombstones when they were last compared with those of the other hosts.
     pub(super) tombstones_last_shared: u64,
+    /// The marks of the groups that were disbanded after a hold, and have been asked for.
+    pub(super) whole_marks: BTreeMap<GroupId, WholeMarks>,
     /// How many sealed groups the register named when this host last looked.
     pub(super) seals_seen: usize,
     pub(super) unknown_matches: UnknownMatches,

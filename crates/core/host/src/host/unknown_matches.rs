@@ -1,7 +1,7 @@
-//! The matches of sealed groups that clients ask for, and that no replica knows.
+//! The matches that clients ask for and no replica knows, of groups that are sealed or were disbanded after a hold.
 //!
 //! A client's ticket shows that its match was created. So that has been cut off with no turns, unless the archive
-//! has it. The clients are told so, and the cut-off is archived for the readers of the feed.
+//! has it. The clients are told so, and a seal's cut-off is archived for the readers of the feed.
 
 use crate::context::Context;
 use crate::feeds::Feed;
@@ -41,7 +41,10 @@ impl UnknownMatches {
         let known =
             self.0.entry(room).or_insert(UnknownMatch { in_archive, answered_at: cx.now, cut_off });
         // In an older format the API has denied the match, and must not be contradicted.
-        if urgency == Urgency::Player && Needs::<3>::met_by(cx.formats.in_use).is_some() {
+        if urgency == Urgency::Player
+            && cx.cell.is_sealed(room.group())
+            && Needs::<3>::met_by(cx.formats.in_use).is_some()
+        {
             known.cut_off = known.cut_off.max(Progress::Due);
         }
         let answer = match (known.in_archive, Needs::met_by(cx.out.edge_format(edge))) {

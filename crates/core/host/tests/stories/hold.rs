@@ -1181,21 +1181,40 @@ fn a_match_that_was_created_after_the_backups_and_a_later_power_cut_is_not_denie
     assert_ne!(story.call(Call::Inspect(id)), Err(Refusal::NoSuchMatch), "the match is denied");
 }
 
-/// A known issue. A tombstone does not say that its group has had a hold.
 #[test]
-#[should_panic(expected = "the match is denied")]
 fn a_match_that_was_created_after_the_backups_is_not_denied_once_its_group_is_disbanded() {
     let (mut story, id) = with_a_match_lost(|_, _| {});
     (0..3).for_each(|seat| story.claim(seat, None));
     story.cell.stop_watching();
     story.cell.run_ms(100);
     story.call(Call::End(story.id)).unwrap();
-    story.cell.idle_s(300);
-    assert_ne!(
-        story.cell.call(HOSTS[0], Call::Inspect(id)),
-        Err(Refusal::NoSuchMatch),
-        "the match is denied"
-    );
+    let Ok(Reply::Id(never_made)) = story.call(Call::Allocate) else { panic!("no id") };
+    assert_eq!(never_made.group(), id.group());
+    let cell = &mut story.cell;
+    cell.idle_s(300);
+    assert_eq!(cell.raft_leaders(id), [], "the group is not disbanded");
+    for _before_and_after_a_reboot_and_a_wipe in 0..2 {
+        for host in HOSTS {
+            let answer = cell.call(host, Call::Inspect(id));
+            assert!(
+                matches!(answer, Err(Refusal::MayBeLost(_))),
+                "the match is denied: {answer:?}"
+            );
+            assert_eq!(cell.call(host, Call::Inspect(never_made)), Err(Refusal::NoSuchMatch));
+            cell.cut_offs.clear();
+            cell.tell(host, &ToHost::CheckGroup { group: id.group() });
+            // The first try has the archive asked.
+            for match_id in [id, id, never_made, never_made] {
+                let (feed, from, urgency) = (FeedId(1000), Some(5), Urgency::Player);
+                cell.tell(host, &ToHost::Open { feed, match_id, from, urgency });
+                cell.run_ms(100);
+            }
+            assert_eq!((&cell.cut_offs[..], cell.denied_groups.len()), (&[0][..], 0));
+        }
+        cell.disks.insert(HOSTS[0], Disk::default());
+        HOSTS.into_iter().for_each(|host| cell.start(host));
+        cell.run_ms(3000);
+    }
 }
 
 #[test]
