@@ -127,6 +127,10 @@ impl Room {
 
     /// The snapshots that a fork can start from, oldest first.
     pub fn archived_snapshots(&self) -> Vec<ArchivedSnapshot> {
+        // Not every node can be told more, and an ended match has one status.
+        if self.is_ended() && !self.state.results.shows_digests {
+            return self.state.archived_snapshots().collect();
+        }
         let restarted: SeatSet = self.state.new_games().into_keys().collect();
         let with_second_hand = |it: ArchivedSnapshot| {
             let earlier =

@@ -456,3 +456,18 @@ fn a_suspension_does_not_override_an_end_that_came_first() {
     suspend(&mut table).unwrap();
     assert_eq!((table.room.phase(), table.room.is_suspended()), (Phase::Ending, false));
 }
+
+#[test]
+fn an_ended_match_names_second_hand_backers_only_if_every_node_can_be_told_them() {
+    for (format, named) in [(Format(2), seats(&[])), (Format(3), seats(&[2]))] {
+        let mut table = Table::playing(spec(3));
+        table.format = format;
+        table.run_through(600);
+        vouch(&mut table, 0..2, &SMALL[0]);
+        table.run(50);
+        suspend(&mut table).unwrap();
+        vouch(&mut table, 0..3, &SMALL[0]);
+        conclude(&mut table);
+        assert_eq!(table.room.archived_snapshots().last().unwrap().second_hand, named);
+    }
+}

@@ -42,6 +42,11 @@ impl Metrics {
         metrics::counter!("ironfield_archive_expiry_failures_total").absolute(0);
         metrics::counter!("ironfield_archive_objects_damaged_total").absolute(0);
         metrics::counter!("ironfield_archive_copies_restored_total").absolute(0);
+        metrics::counter!("ironfield_edge_accept_errors_total").absolute(0);
+        metrics::counter!("ironfield_edge_raw_datagrams_total").absolute(0);
+        metrics::counter!("ironfield_edge_datagrams_unsent_total").absolute(0);
+        metrics::counter!("ironfield_broadcast_bytes_total").absolute(0);
+        metrics::counter!("ironfield_broadcast_requests_total", "status" => "200").absolute(0);
         for kind in Demand::KINDS {
             metrics::counter!("ironfield_admission_refusals_total", "kind" => kind).absolute(0);
         }

@@ -51,3 +51,18 @@ fn a_restart_beside_a_dead_host_resumes_though_the_markers_were_deleted() {
     let turns = lab.api(1).status_once(id, |_| true).room.turns;
     lab.api(1).status_once(id, |status| status.room.turns > turns);
 }
+
+/// Prometheus would otherwise miss the first increase.
+#[test]
+fn the_counters_of_rare_events_are_served_before_the_first() {
+    let lab = Lab::new(false).with_cell("");
+    for name in [
+        "edge_accept_errors_total",
+        "edge_raw_datagrams_total",
+        "edge_datagrams_unsent_total",
+        "broadcast_bytes_total",
+        "broadcast_requests_total{status=\"200\"}",
+    ] {
+        assert_eq!(lab.metric(1, &format!("ironfield_{name}")), Some(0.0), "{name}");
+    }
+}
