@@ -259,7 +259,12 @@ impl Edge {
             } else {
                 LEADERLESS_FOR_MAX
             };
-            if now - since.max(client.since) >= timeout {
+            // Each new leader starts that wait again. On a path that loses most packets, none is heard for long.
+            let is_quiet =
+                feed.route().is_some_and(|it| self.upstreams[&it.host].may_have_failed(now));
+            let due = feed.next_turn_due().filter(|_| is_quiet && timeout == LEADERLESS_FOR_MAX);
+            let is_starved = due.is_some_and(|due| now - due.max(client.since) >= RELAYED_FOR_MAX);
+            if is_starved || now - since.max(client.since) >= timeout {
                 self.routing.cut_off.sent_away_at.insert((feed.match_id, client.role.grant()), now);
                 return Err(NO_LEADER);
             }

@@ -635,3 +635,19 @@ fn a_sealed_replica_that_is_dropped_gives_way_to_one_that_knows_less() {
     rig.wait_ms(20);
     assert!(rig.hosts[0].feed.is_some());
 }
+
+/// Its paths lose most packets, so it hears of each new leader, and then nothing from it.
+#[test]
+fn a_player_does_not_wait_afresh_for_each_leader_that_its_edge_cannot_reach() {
+    let (mut rig, player) = playing();
+    rig.play(1);
+    rig.hosts[0].silent = true;
+    rig.wait_ms(950);
+    (rig.hosts[0].silent, rig.hosts[1].silent) = (false, true);
+    rig.host_says(0, &ToEdge::Pong { connected: true });
+    rig.elect(1);
+    rig.wait_ms(200);
+    assert_eq!(rig.clients[player].bye(), None);
+    rig.wait_ms(400);
+    assert_eq!(rig.clients[player].bye(), Some(CloseReason::Unreachable));
+}
