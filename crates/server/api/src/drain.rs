@@ -15,9 +15,6 @@ use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-/// The current replicas that a group needs to save a turn.
-const MAJORITY: usize = 2;
-
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a draining edge waits for its clients to move.
 const CLIENTS_GRACE: Duration = Duration::from_secs(10);
@@ -26,13 +23,11 @@ const CLIENTS_GRACE: Duration = Duration::from_secs(10);
 const RIVAL_GIVES_WAY_WITHIN: Duration = Duration::from_secs(3);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
-/// How many groups may have a majority now, and might lose it if `host` stopped. Hosts that are
-/// about to stop too are not counted on, and nor is one that is running but gave no report. Two of
+/// How many groups of `host` might have no majority without it, and have not stopped for good. One that has none
+/// with it either counts too, since another of its hosts may be about to return. Hosts that are
+/// about to stop are not counted on, and nor is one that gave no report. Two of
 /// those that stay must have room on their disks, and hear each other.
 fn groups_that_need(evidence: &Evidence, host: NodeId) -> usize {
-    let is_unknown = |id: NodeId| {
-        evidence.cores().all(|(other, _)| other != id) && !evidence.hosts_that_hear(id).is_empty()
-    };
     let is_leaving =
         |id| evidence.reports.iter().any(|it| it.status.info.id == id && it.is_leaving);
     let view = |of: NodeId, from: NodeId| {
@@ -45,12 +40,11 @@ fn groups_that_need(evidence: &Evidence, host: NodeId) -> usize {
     let needs_it = |group: &&GroupStatus| {
         let replicas = || group.replicas.iter().copied();
         let is_current = |id: &NodeId| !group.behind.contains(id);
-        let working: Vec<_> = replicas().filter(|id| is_current(id) || is_unknown(*id)).collect();
         let staying = replicas().filter(is_current).filter(|&id| id != host && !is_leaving(id));
         let staying = Vec::from_iter(staying);
         let are_a_majority = |a, b| a < b && can_count_on(a, b) && can_count_on(b, a);
         let keeps_one = staying.iter().any(|&a| staying.iter().any(|&b| are_a_majority(a, b)));
-        working.contains(&host) && working.len() >= MAJORITY && !keeps_one
+        group.replicas.contains(&host) && group.stopped.is_none() && !keeps_one
     };
     evidence.groups().iter().filter(needs_it).count()
 }
@@ -118,7 +112,9 @@ impl Rpc for Drain {
         node.ensure_same_run(node.info.id, self.0).await?;
         // A drained host still votes, so the cell may have come to need it since.
         let _asking = Asking::begin(&node.drains_asked);
-        node.call_cell(node.info.cell, &MayDrain(node.info.id)).await?;
+        if !node.faults.unchecked_drains() {
+            node.call_cell(node.info.cell, &MayDrain(node.info.id)).await?;
+        }
         let groups_led = node.host.as_ref().map_or(0, |host| host.core.stats().groups_led);
         let edge = node.edge.stats();
         if node.is_draining() && groups_led == 0 && edge.players + edge.spectators == 0 {

@@ -401,6 +401,7 @@ fn the_feed_does_not_say_caught_up_while_one_holder_is_down_and_the_other_is_on_
 fn a_drain_does_not_hide_from_the_feed_that_a_host_is_on_an_old_disk() {
     let (mut lab, id) = start_an_old_disk_beside_a_silent_holder();
     for host in [1, 3] {
+        lab.switch(host, "unchecked_drains on");
         lab.run_ok(host, &format!("admin drain {host}"));
     }
     assert_eq!(catch_up(&lab, String::new()), None, "a drain makes no host current");
@@ -438,6 +439,8 @@ fn the_feed_waits_for_a_silent_host_while_another_is_not_ready_even_if_that_drai
     };
     await_refusal();
     for host in [1, 3] {
+        until("it runs", || lab.api(host).try_send("GET /readyz", None, vec![]));
+        lab.switch(host, "unchecked_drains on");
         until("it drains", || {
             lab.run(host, &format!("admin drain {host}")).status.success().then_some(())
         });

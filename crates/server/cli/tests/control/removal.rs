@@ -187,7 +187,22 @@ fn a_drained_host_is_not_said_to_be_safe_to_stop_once_its_groups_need_it() {
 
 /// A known issue.
 #[test]
-#[should_panic(expected = "its groups do not object")]
+#[should_panic(expected = "it stops though its groups need it")]
+fn a_host_that_is_told_to_stop_beside_a_dead_one_waits_for_that() {
+    let mut lab = Lab::new(false).with_cell("");
+    lab.api(1).create_running("live");
+    lab.kill(2);
+    lab.await_problem(1, "Host 2 does not answer");
+    lab.signal(1, libc::SIGTERM);
+    let has_stopped = until("it stops, or says why it waits", || {
+        let log = std::fs::read_to_string(lab.path("node-1.log")).unwrap();
+        let has_stopped = log.contains("stopping costs groups their majority");
+        (has_stopped || log.contains("would lose their majority")).then_some(has_stopped)
+    });
+    assert!(!has_stopped, "it stops though its groups need it");
+}
+
+#[test]
 fn a_host_is_not_drained_while_its_groups_have_no_majority_even_with_it() {
     let mut lab = a_grown_cell_with_a_live_match();
     [2, 3].into_iter().for_each(|host| lab.kill(host));

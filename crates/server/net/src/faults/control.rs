@@ -1,7 +1,7 @@
 //! The control socket, which is the only way to turn a fault switch on.
 
 use super::{ARCHIVE_DOWN, DISK_FULL, ISOLATE, ISOLATE_PEERS, ONE_WAY, POWER_LOSS, SLOW_DISK};
-use super::{Faults, Shared};
+use super::{Faults, Shared, UNCHECKED_DRAINS};
 use crate::{clock, lock};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::Path;
@@ -70,6 +70,7 @@ fn switch(name: &str) -> Result<u32, String> {
         "slow_disk" => SLOW_DISK,
         "disk_full" => DISK_FULL,
         "archive_down" => ARCHIVE_DOWN,
+        "unchecked_drains" => UNCHECKED_DRAINS,
         _ => return Err(format!("there is no switch `{name}`")),
     })
 }

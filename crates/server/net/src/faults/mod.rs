@@ -28,6 +28,7 @@ const SLOW_DISK: u32 = 1 << 3;
 const DISK_FULL: u32 = 1 << 4;
 const ARCHIVE_DOWN: u32 = 1 << 5;
 const POWER_LOSS: u32 = 1 << 6;
+const UNCHECKED_DRAINS: u32 = 1 << 7;
 
 /// The most closed sockets that are held open to hide their closing from the other end. Beyond this
 /// many, the oldest is really closed.
@@ -103,6 +104,11 @@ impl Faults {
 
     pub fn archive_down(&self) -> bool {
         self.any(ARCHIVE_DOWN)
+    }
+
+    /// Whether the node drains though its cell needs it, as it does for the moment between a SIGTERM and its exit.
+    pub fn unchecked_drains(&self) -> bool {
+        self.any(UNCHECKED_DRAINS)
     }
 
     pub fn powered_off(&self) -> bool {
