@@ -191,6 +191,11 @@ impl Rpc for Gossip {
     const NAME: &str = "greet";
     type Response = GossipReply;
 
+    /// In format 1 a cell's record would pass for confirmed, and lack its regions.
+    fn is_shown(&self) -> bool {
+        true
+    }
+
     async fn handle(self, node: &Node) -> Result<GossipReply> {
         Ok(node.membership.on_gossip(node, self))
     }

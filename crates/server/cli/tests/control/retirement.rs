@@ -30,21 +30,6 @@ fn two_cells(flags: &str) -> (Lab, ChildGuard) {
     (lab, etcd)
 }
 
-/// Cell 1 is kept to format 1. It joins second, since that format cannot say that a cell awaits `admin init`.
-fn a_kept_cell_and_an_upgraded_one() -> (Lab, ChildGuard) {
-    let mut lab = Lab::new(false);
-    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
-    let etcd = start_etcd(&lab, "etcd", ports);
-    LEAVING.into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
-    init(&lab, 21);
-    for id in [11, 12, 13] {
-        lab.plan(id, "host", &format!("--etcd http://{} --cell 1 --format-max=1", ports[0]));
-        lab.start(id);
-    }
-    [11, 12, 21, 22, 23].into_iter().for_each(|id| await_cells(&lab, id, 2));
-    (lab, etcd)
-}
-
 #[track_caller]
 fn assert_refused(lab: &Lab, command: &str, words: &str) {
     let output = lab.run(11, command);
@@ -211,8 +196,34 @@ fn a_cell_is_not_closed_while_a_group_may_be_gone_without_a_trace() {
 }
 
 #[test]
+fn a_cell_that_is_kept_to_format_1_does_not_confirm_itself() {
+    let mut lab = Lab::new(false);
+    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
+    let _etcd = start_etcd(&lab, "etcd", ports);
+    for id in [11, 12, 13] {
+        lab.plan(id, "host", &format!("--etcd http://{} --cell 1 --format-max=1", ports[0]));
+        lab.start(id);
+    }
+    // It has the cell's record only from the hosts.
+    lab.plan(14, "gateway", &format!("{} --cell 1 --format-max=1", lab.as_peer(11)));
+    lab.start(14);
+    let create = |node| lab.api(node).try_send("POST /v1/matches", Some("key"), b"{}".into());
+    for node in [11, 12, 13, 14] {
+        until("it asks for `admin init`", || {
+            let answer = create(node)?;
+            assert_eq!(answer.status, 503, "node {node} takes the cell for confirmed");
+            String::from_utf8_lossy(&answer.body).contains("lists only new cells").then_some(())
+        });
+    }
+    lab.await_members(14, 4);
+    assert_eq!(until("an answer", || create(14)).status, 503, "the cell has confirmed itself");
+    init(&lab, 11);
+    until("the key is taken", || create(14).filter(|it| it.status < 300));
+}
+
+#[test]
 fn a_node_that_is_kept_to_format_1_shows_all_of_another_cells_status() {
-    let (lab, _etcd) = a_kept_cell_and_an_upgraded_one();
+    let (lab, _etcd) = two_cells("--format-max=1");
     let (kept, own) = (lab.api(11), lab.api(21));
     let id = own.create("suspended", json!({ "cell": 2 })).status.id;
     for verb in ["start", "suspend"] {
@@ -244,7 +255,7 @@ fn two_cells_that_are_closed_at_once_leave_one_open() {
 
 #[test]
 fn a_node_that_is_kept_to_format_1_shows_the_cut_offs_in_another_cells_feed() {
-    let (mut lab, _etcd) = a_kept_cell_and_an_upgraded_one();
+    let (mut lab, _etcd) = two_cells("--format-max=1");
     await_format(&lab, LEAVING.into_iter(), Format::NEWEST);
     let body = json!({ "cell": 2, "spec": { "start_timeout_s": 0 } });
     let id = lab.api(21).create("cut off", body).status.id;
