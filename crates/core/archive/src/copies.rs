@@ -56,6 +56,13 @@ pub(crate) fn has_spare_zone(keepers: &[Keeper]) -> bool {
     Spread::over(keepers.iter().filter(|keeper| !keeper.is_leaving)).zones() > COPIES_NEEDED
 }
 
+/// Whether some host may believe a [cover](crate::covers), and a write can still keep that true. A zone that is silent
+/// may not have heard that another was given up, so that one counts until its hosts have been removed.
+fn must_keep_covers(keepers: &[Keeper]) -> bool {
+    let staying = Spread::over(keepers.iter().filter(|keeper| !keeper.is_leaving));
+    Spread::over(keepers).zones() > COPIES_NEEDED && staying.zones() >= COPIES_NEEDED
+}
+
 /// What to do next for one object.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Step {
@@ -78,7 +85,7 @@ pub struct Copies {
     holders: Vec<Keeper>,
     /// Whether the write to this host has been put off until another has the object.
     is_own_put_off: bool,
-    has_spare_zone: bool,
+    must_keep_covers: bool,
 }
 
 impl Copies {
@@ -96,7 +103,7 @@ impl Copies {
             untried,
             holders: Vec::new(),
             is_own_put_off: false,
-            has_spare_zone: has_spare_zone(keepers),
+            must_keep_covers: must_keep_covers(keepers),
         }
     }
 
@@ -136,7 +143,7 @@ impl Copies {
         let spread = Spread::over(&self.holders);
         let could_widen =
             |it: &Keeper| !it.is_suspect && !it.is_leaving && spread.is_widened_by(it);
-        let needs_two_zones = self.has_spare_zone || self.untried.iter().any(could_widen);
+        let needs_two_zones = self.must_keep_covers || self.untried.iter().any(could_widen);
         spread.machines() >= COPIES_NEEDED && (spread.zones() >= COPIES_NEEDED || !needs_two_zones)
     }
 

@@ -131,9 +131,8 @@ mod tests {
         }
     }
 
-    /// A known issue. The other zones have not heard of the command, and so still believe the cover.
+    /// The other zones have not heard of the command, and so still believe the cover.
     #[test]
-    #[should_panic(expected = "one zone has every copy")]
     fn a_zone_that_alone_has_given_another_up_keeps_its_covers_true() {
         let mut seen_in_a = keepers("aabc");
         seen_in_a[2].is_suspect = true;
