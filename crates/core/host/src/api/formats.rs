@@ -3,6 +3,7 @@
 use crate::api::call::Refusal;
 use crate::context::Context;
 use ironfield_protocol::format::{Format, Needs};
+use serde::Serialize;
 use std::fmt::Display;
 
 impl Context {
@@ -18,6 +19,14 @@ impl Context {
                 "{what} until every node of the cell is upgraded and it uses format {needed}"
             )))
         }
+    }
+
+    /// Refuses a caller's `value` if it uses anything of a later format than the cell's, as its type's markers say.
+    /// Whatever a call puts into a log passes here first, since the encoding of an entry would abort.
+    pub fn require_format_of(&self, value: &impl Serialize) -> Result<(), Refusal> {
+        let mut formats = (self.formats.in_use.0..=Format::NEWEST.0).map(Format);
+        let needed = formats.find(|it| it.try_tagged(value).is_ok());
+        self.require_format(needed.unwrap_or(Format::REHEARSAL), "that cannot be done")
     }
 
     pub fn require_saves(&self) -> Result<Needs<2>, Refusal> {

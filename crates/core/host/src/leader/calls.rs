@@ -116,7 +116,6 @@ impl Leading<'_> {
             }
             Call::FindKey(ref asking) => (Some(Command::FindKey(asking.clone())), Operation::Key),
             Call::Clear(needs, ref asking, ref cells) => {
-                self.cx.require_format(Format(2), "no cell can be cleared")?;
                 (Some(Command::Clear(needs, asking.clone(), cells.clone())), Operation::Key)
             }
             Call::Create { id, ref spec, ref label, recorded, ref registration } => {
@@ -175,6 +174,7 @@ impl Leading<'_> {
             Waiter { asker: Asker::Api(call_id, operation), until: self.cx.now + CALL_TIMEOUT };
         match command {
             Some(command) => {
+                self.cx.require_format_of(&command)?;
                 let index = self.consensus.propose(&command, self.cx);
                 let index = index.ok_or(Refusal::NotLeader { hint: None })?;
                 self.leader.waiters.by_index.push_back((index, waiter));

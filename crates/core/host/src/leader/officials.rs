@@ -28,9 +28,7 @@ impl Leading<'_> {
     /// Carries out an order, and proposes the record that it makes.
     pub(super) fn officiate(&mut self, id: MatchId, order: &Order) -> Result<(), Refusal> {
         let ((slot, _), now) = (self.state.find(id)?, self.cx.now);
-        if matches!(order, Order::Start(_) | Order::Announce { .. }) {
-            self.cx.require_format(Format(2), "that cannot be done")?;
-        }
+        self.cx.require_format_of(order)?;
         // The sequencer cannot take an order back, so its record must be sure of a place in the
         // log.
         if !self.consensus.can_propose() {

@@ -195,3 +195,12 @@ fn no_host_is_told_to_accept_a_loss_or_damage_while_one_may_be_of_format_1() {
     command.reports.get_mut(&running[0]).unwrap().groups[0].log_lost = true;
     assert!(matches!(check(&command, &[1, 1, 2]), Err(OrderFailure::Refused(_))));
 }
+
+#[test]
+fn a_call_with_a_value_of_a_later_format_is_refused() {
+    let mut cell = Cell::configured(3, |config| config.format_max = Format::FIRST);
+    let (id, [leader, ..]) = cell.play();
+    let start = ironfield_core_room::Order::Start(Needs::met_by(Format::NEWEST).unwrap());
+    let answer = cell.call(leader, Call::Officiate(id, start));
+    assert!(matches!(answer, Err(Refusal::NoEffect(why)) if why.ends_with("uses format 2")));
+}
