@@ -482,30 +482,36 @@ test("a game that the backend's end decides can give its outcome ahead of its fi
   );
 });
 
-test("every player outside a majority is told, even if there is none or the flag is late", (t) => {
-  const { log, newest, play } = scripted(t);
-  const edge = newest().open().welcome().turns(log.add());
-  const told = (...hashes: bigint[]) => {
-    edge.turns(log.add(items.diverged(0, hashes)));
-    return play("out_of_sync").length === 1;
-  };
-  for (const wait of [0, 300]) {
-    for (let turn = 0; turn < wait; turn++) edge.turns(log.add());
-    assert.ok(told(1n, 2n) && told(1n, 2n, 3n) && told(1n, 1n, 2n, 2n) && told(1n, 2n, 2n));
-    assert.ok(!told(1n, 1n, 2n));
-  }
-});
+for (const seats of [2, 3]) {
+  test(`every player of ${seats} outside a majority is told, even if there is none or the flag is late`, (t) => {
+    const [{ newest, play }, log] = [scripted(t), new Log(seats)];
+    const edge = newest().open().welcome({ seats }).turns(log.add());
+    const told = (...hashes: bigint[]) => {
+      edge.turns(log.add(items.diverged(0, hashes)));
+      return play("out_of_sync").length === 1;
+    };
+    for (const wait of [0, 300]) {
+      for (let turn = 0; turn < wait; turn++) edge.turns(log.add());
+      if (seats === 2) {
+        assert.ok(told(1n, 2n));
+      } else {
+        assert.ok(told(1n, 2n, 3n) && told(1n, 1n, 2n, 2n) && told(1n, 2n, 2n));
+        assert.ok(!told(1n, 1n, 2n));
+      }
+    }
+  });
 
-test("a seat that gave two hashes counts once, and backs neither", (t) => {
-  const { log, newest, play } = scripted(t);
-  const edge = newest().open().welcome().turns(log.add());
-  const told = (hashes: bigint[], seats: number[]) => {
-    edge.turns(log.add(items.diverged(0, hashes, seats)));
-    return play("out_of_sync").length === 1;
-  };
-  assert.ok(!told([1n, 1n, 2n, 3n], [0, 1, 2, 2]), "two seats of three are a majority");
-  assert.ok(told([1n, 1n, 2n], [0, 1, 1]), "a duel has none");
-});
+  test(`a seat of ${seats} that gave two hashes counts once, and backs neither`, (t) => {
+    const [{ newest, play }, log] = [scripted(t), new Log(seats)];
+    const edge = newest().open().welcome({ seats }).turns(log.add());
+    const told = (hashes: bigint[], voters: number[]) => {
+      edge.turns(log.add(items.diverged(0, hashes, voters)));
+      return play("out_of_sync").length === 1;
+    };
+    if (seats === 2) assert.ok(told([1n, 1n, 2n], [0, 1, 1]), "a duel has none");
+    else assert.ok(!told([1n, 1n, 2n, 3n], [0, 1, 2, 2]), "two seats of three are a majority");
+  });
+}
 
 test("a rival's second hash does not make a player give up a snapshot that it backs", (t) => {
   const { log, newest, play } = scripted(t);
@@ -673,8 +679,8 @@ test("a player whose snapshot has skipped its `left` is told", (t) => {
 
 for (const isResumed of [false, true]) {
   test(`an old flag is ${isResumed ? "dropped if" : "told unless"} the match starts again`, (t) => {
-    const { log, newest, play } = scripted(t);
-    const edge = newest().open().welcome({ head: 2 });
+    const [{ newest, play }, log] = [scripted(t), new Log(2)];
+    const edge = newest().open().welcome({ head: 2, seats: 2 });
     edge.turns(log.add(), log.add(items.diverged(0, [1n, 2n])));
     const told = play("out_of_sync");
     edge.turns(isResumed ? log.add(items.started) : log.add());

@@ -53,3 +53,22 @@ test("an outnumbered game is told, unless later reports uphold it in time", () =
   };
   assert.deepEqual([desync([])?.isOutvoted, desync([7n, 1n, 7n, 1n, 1n])], [false, null]);
 });
+
+test("a tie waits for the seats that could break it, and for no others", () => {
+  const isTold = (seats: number, turns: number, later: unknown[] = []) => {
+    const [playback, spec] = [new Playback(), { seats, hashEveryTurns: 10 } as MatchSpec];
+    const events = [[flag([7n, 1n], [])], later];
+    playback.begin(spec);
+    for (let number = 0; number < turns; number++) {
+      playback.push({ number, bytes: [], items: events[number] ?? [] } as unknown as Turn, 0);
+    }
+    while (playback.next(Infinity, spec, 1));
+    return playback.desync !== null;
+  };
+  const flag = (all: bigint[], minority: number[]) => {
+    const hashes = all.map((hash, seat) => ({ seat, hash }));
+    return { kind: "diverged", turn: 0, minority, hashes };
+  };
+  assert.equal(isTold(3, 30, [flag([7n, 1n, 1n], [0])]), false);
+  assert.ok(isTold(3, 30) && isTold(2, 1) && isTold(3, 2, [{ kind: "ended", hashes: [] }]));
+});

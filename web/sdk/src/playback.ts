@@ -40,7 +40,7 @@ const BEHIND_TURNS = 10;
  * reports, which may themselves be late.
  */
 const REMEMBERED_TURNS = 128;
-/** How long an outnumbered game waits for the seats that have yet to report. One that hangs never does. */
+/** How long a game with no majority waits for the seats that have yet to report. One that hangs never does. */
 const UNDECIDED_TURNS_MAX = 25;
 
 /** A turn for which the players' hashes differ, and this game's hash has no majority. */
@@ -79,7 +79,7 @@ export class Playback {
   private oldDesyncs: Desync[] = [];
   /** The turn of the last flag, if that did not outvote this game. */
   upheld: number | null = null;
-  /** A turn for which most reports so far are against this game, and the last turn for which it awaits the others. */
+  /** A turn for which the reports so far give this game no majority, and the last turn for which it awaits the others. */
   private undecided: { turn: number; until: number } | null = null;
   /** The last turn that held `snapshot_due`. */
   snapshotDue = -1;
@@ -159,15 +159,20 @@ export class Playback {
     if (turn.number % spec.hashEveryTurns === 0) this.request = { kind: "hash", turn: turn.number };
     const worthSaving = seat !== null && turn.number + usefulTurns(spec) >= this.goal;
     for (const item of turn.items) {
-      if (item.kind !== "input") this.observe(turn.number, item, seat, worthSaving);
+      if (item.kind !== "input") this.observe(turn.number, item, spec, seat, worthSaving);
     }
     this.isSuspended ||= suspends(turn);
-    if (turn.number >= this.goal) this.releaseOldDesync();
-    if (this.undecided && turn.number >= Math.max(this.goal, this.undecided.until)) {
-      this.desync ??= { turn: this.undecided.turn, discreditsSnapshot: false, isOutvoted: false };
-      this.undecided = null;
+    if (turn.number >= this.goal) {
+      this.releaseOldDesync();
+      this.releaseUndecided(turn.number);
     }
     return { kind: "play", turn };
+  }
+
+  private releaseUndecided(played: number): void {
+    if (!this.undecided || played < this.undecided.until) return;
+    this.desync ??= { turn: this.undecided.turn, discreditsSnapshot: false, isOutvoted: false };
+    this.undecided = null;
   }
 
   private releaseOldDesync(): void {
@@ -183,6 +188,7 @@ export class Playback {
   private observe(
     turn: number,
     event: MatchEvent,
+    spec: MatchSpec,
     seat: number | null,
     worthSaving: boolean,
   ): void {
@@ -197,7 +203,7 @@ export class Playback {
     } else if (event.kind === "started") {
       [this.oldDesyncs, this.undecided] = [[], null];
     } else if (event.kind === "diverged") {
-      this.compare(event.turn, event.hashes, event.minority, seat);
+      this.compare(event.turn, event.hashes, event.minority, spec, seat);
       const canWait = !(this.desync?.discreditsSnapshot && this.snapshotTurn !== null);
       if (turn < this.goal && canWait && this.desync) {
         this.oldDesyncs.push(this.desync);
@@ -205,7 +211,8 @@ export class Playback {
       }
     } else if (event.kind === "ended") {
       this.releaseOldDesync();
-      this.compare(this.ending ?? turn, event.hashes, null, seat);
+      this.releaseUndecided(Infinity);
+      this.compare(this.ending ?? turn, event.hashes, null, spec, seat);
     }
   }
 
@@ -214,6 +221,7 @@ export class Playback {
     turn: number,
     votes: SeatHash[],
     minority: number[] | null,
+    spec: MatchSpec,
     seat: number | null,
   ): void {
     const { origin } = this;
@@ -243,8 +251,14 @@ export class Playback {
       this.undecided ??= { turn, until: this.played + UNDECIDED_TURNS_MAX };
       return;
     }
-    if (this.undecided?.turn === turn) this.undecided = null;
     if (!isOutvoted) this.upheld = turn;
+    // The seats that are not listed may yet break a tie in this game's favour.
+    const mayBeBacked = 2 * (backers(own).length + spec.seats - seats.length) > spec.seats;
+    if (isUndecided && !hasMajority(own) && mayBeBacked && !restored) {
+      this.undecided ??= { turn, until: this.played + UNDECIDED_TURNS_MAX };
+      return;
+    }
+    if (this.undecided?.turn === turn) this.undecided = null;
     if (hasMajority(own)) this.oldDesyncs = this.oldDesyncs.filter((it) => it.turn !== turn);
     if (hasMajority(own) || votes.every(({ hash }) => hash === own)) return;
     // A rival cannot take a player's own snapshot from it by changing its word.

@@ -11,8 +11,8 @@ import { genesis, nextLink } from "../../sdk/src/turn.js";
 export const SILENCE_MS = 400;
 const SPEC = { seats: 3, seed: 7n, setup: "" };
 
-export function writeSpec(to: Writer): Writer {
-  to.u8(SPEC.seats).u8(10).u64(SPEC.seed).string(SPEC.setup);
+export function writeSpec(to: Writer, seats = SPEC.seats): Writer {
+  to.u8(seats).u8(10).u64(SPEC.seed).string(SPEC.setup);
   for (const setting of [0, 10, 600, 1 << 20, 16384, 60, 30, 120, 300]) to.u32(setting);
   return to;
 }
@@ -44,7 +44,11 @@ export const items = {
 /** A chain of turns from the scripted match's seed. */
 export class Log {
   readonly turns: Uint8Array[] = [];
-  link = genesis(SPEC);
+  link: bigint;
+
+  constructor(seats = SPEC.seats) {
+    this.link = genesis({ ...SPEC, seats });
+  }
 
   add(...parts: Uint8Array[]): Uint8Array {
     const to = new Writer().u32(this.turns.length);
@@ -107,8 +111,8 @@ export class Edge extends EventTarget {
     return this;
   }
 
-  welcome({ seat = 0 as number | null, head = 0, firstSeq = 1 } = {}): this {
-    const to = writeSpec(new Writer().u32(1));
+  welcome({ seat = 0 as number | null, head = 0, firstSeq = 1, seats = SPEC.seats } = {}): this {
+    const to = writeSpec(new Writer().u32(1), seats);
     if (seat === null) to.u8(0);
     else to.u8(1).u8(seat);
     return this.say(to.u32(head).u32(firstSeq).u32(SILENCE_MS));

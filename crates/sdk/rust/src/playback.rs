@@ -24,7 +24,7 @@ const BEHIND_TURNS: usize = 10;
 /// reports, which may themselves be late.
 const REMEMBERED_TURNS: TurnNumber = 128;
 
-/// How long an outnumbered game waits for the seats that have yet to report. One that hangs never does.
+/// How long a game with no majority waits for the seats that have yet to report. One that hangs never does.
 const UNDECIDED_TURNS_MAX: TurnNumber = 25;
 
 struct Waiting {
@@ -88,7 +88,7 @@ pub(crate) struct Playback {
     old_desyncs: Vec<Desync>,
     /// The turn of the last flag, if that did not outvote this game.
     pub upheld: Option<TurnNumber>,
-    /// A turn for which most reports so far are against this game, and the last turn for which it awaits the others.
+    /// A turn for which the reports so far give this game no majority, and the last turn for which it awaits the others.
     undecided: Option<(TurnNumber, TurnNumber)>,
     /// The last turn that held `SnapshotDue`.
     pub snapshot_due: Option<TurnNumber>,
@@ -187,27 +187,38 @@ impl Playback {
             let worth_saving =
                 seat.is_some() && number.saturating_add(useful_turns(spec)) >= self.goal;
             for event in turn.turn().events() {
-                self.observe(number, event, seat, worth_saving);
+                self.observe(number, event, spec, seat, worth_saving);
             }
         }
         if number >= self.goal {
             self.release_old_desync();
-            if let Some((turn, _)) = self.undecided.take_if(|it| it.1 <= number) {
-                self.desync.get_or_insert(Desync {
-                    turn,
-                    discredits_snapshot: false,
-                    is_outvoted: false,
-                });
-            }
+            self.release_undecided(number);
         }
         Some(Request::Play(turn))
+    }
+
+    fn release_undecided(&mut self, played: TurnNumber) {
+        if let Some((turn, _)) = self.undecided.take_if(|it| it.1 <= played) {
+            self.desync.get_or_insert(Desync {
+                turn,
+                discredits_snapshot: false,
+                is_outvoted: false,
+            });
+        }
     }
 
     fn release_old_desync(&mut self) {
         self.desync = self.desync.or(std::mem::take(&mut self.old_desyncs).first().copied());
     }
 
-    fn observe(&mut self, turn: TurnNumber, event: Event, seat: Option<Seat>, worth_saving: bool) {
+    fn observe(
+        &mut self,
+        turn: TurnNumber,
+        event: Event,
+        spec: &MatchSpec,
+        seat: Option<Seat>,
+        worth_saving: bool,
+    ) {
         if event == Event::SnapshotDue {
             self.snapshot_due = Some(turn);
         }
@@ -221,7 +232,7 @@ impl Playback {
             Event::Lagging { seats } => self.lagging = seats,
             Event::Started { .. } => (self.old_desyncs, self.undecided) = Default::default(),
             Event::Diverged(flag) => {
-                self.compare(flag.turn, &flag.hashes, Some(flag.minority), seat);
+                self.compare(flag.turn, &flag.hashes, Some(flag.minority), spec, seat);
                 let has_snapshot = self.snapshot_turn().is_some();
                 let can_wait = |it: &mut Desync| !(it.discredits_snapshot && has_snapshot);
                 if turn < self.goal {
@@ -230,7 +241,8 @@ impl Playback {
             }
             Event::Ended { hashes } => {
                 self.release_old_desync();
-                self.compare(self.ending.unwrap_or(turn), &hashes, None, seat);
+                self.release_undecided(TurnNumber::MAX);
+                self.compare(self.ending.unwrap_or(turn), &hashes, None, spec, seat);
             }
             _ => {}
         }
@@ -252,6 +264,7 @@ impl Playback {
         turn: TurnNumber,
         votes: &[(Seat, StateHash)],
         minority: Option<SeatSet>,
+        spec: &MatchSpec,
         seat: Option<Seat>,
     ) {
         let restored = match self.world {
@@ -285,10 +298,17 @@ impl Playback {
             self.undecided.get_or_insert((turn, self.played + UNDECIDED_TURNS_MAX));
             return;
         }
-        self.undecided.take_if(|it| it.0 == turn);
         if !is_outvoted {
             self.upheld = Some(turn);
         }
+        // The seats that are not listed may yet break a tie in this game's favour.
+        let hoped_for = backers(own) | (SeatSet::all(spec.seats) - seats_of(&|_| true));
+        let may_be_backed = 2 * hoped_for.len() > spec.seats.into();
+        if is_undecided && !has_majority(own) && may_be_backed && restored.is_none() {
+            self.undecided.get_or_insert((turn, self.played + UNDECIDED_TURNS_MAX));
+            return;
+        }
+        self.undecided.take_if(|it| it.0 == turn);
         if has_majority(own) {
             self.old_desyncs.retain(|it| it.turn != turn);
         } else if votes.iter().any(|vote| vote.1 != own) {

@@ -167,6 +167,29 @@ fn an_outnumbered_game_is_told_though_a_silent_seat_keeps_the_flag_undecided() {
     assert!(!rig.notices.contains(&Notice::Resyncing));
 }
 
+/// Has one quick liar tie with the game, and a third seat back it this many turns later.
+fn is_alarmed_by_a_tie(backed_after: u32) -> bool {
+    let mut rig = Rig::playing(5);
+    let (turn, lie, own) = go_wrong(&mut rig);
+    rig.turn(0, &[], &[flag(turn, &[lie, own])]);
+    (0..backed_after).for_each(|_| rig.turn(0, &[], &[]));
+    rig.turn(0, &[], &[flag(turn, &[lie, own, own])]);
+    (0..30).for_each(|_| rig.turn(0, &[], &[]));
+    rig.notices.contains(&Notice::OutOfSync { turn })
+}
+
+#[test]
+fn a_quick_liar_that_ties_with_a_game_does_not_alarm_it() {
+    assert!(!is_alarmed_by_a_tie(20));
+}
+
+/// A known bug: see `journal/bugs/a-quick-liar-alarmed-an-honest-game.md`.
+#[test]
+#[should_panic(expected = "an honest game was alarmed")]
+fn a_quick_liar_does_not_alarm_a_game_whose_backers_are_very_late() {
+    assert!(!is_alarmed_by_a_tie(30), "an honest game was alarmed");
+}
+
 /// A player that has begun from the snapshot of turn 2, and has caught up.
 fn restored(resync: bool) -> Rig {
     let config = Config { resync, standby: false, ..Config::default() };

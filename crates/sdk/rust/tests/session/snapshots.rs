@@ -224,9 +224,18 @@ fn snapshots_are_kept_for_as_long_as_a_delayed_spectator_could_want_them() {
     assert!(matches!(rig.conns[0].actions().last(), Some(Action::Upload { turn: 400, .. })));
 }
 
+/// A player that has played turn 10 of a match with this many seats.
+fn after_turn_10(seats: u8) -> Rig {
+    let mut rig = Rig::new(Some(SEAT));
+    rig.spec.seats = seats;
+    rig.welcome(0);
+    rig.live(0, 11);
+    rig
+}
+
 /// The notices of a player whose hash of turn 10 is `votes[1]`, when the room flags these votes.
 fn notices_of_a_split(votes: &[u8], turns_later: u32) -> Vec<Notice> {
-    let mut rig = Rig::playing(11);
+    let mut rig = after_turn_10(votes.len() as u8);
     let own = rig.world_after(10).hash();
     let hash = |vote| if vote == votes[SEAT.index()] { own } else { StateHash([vote; 8]) };
     let hashes = Vec::from_iter(votes.iter().copied().map(hash));
@@ -261,6 +270,7 @@ fn every_hello_is_followed_by_a_request_for_advice() {
 fn a_joiner_is_told_of_an_old_flag_unless_it_was_raised_before_the_match_started_again() {
     for is_resumed in [false, true] {
         let mut rig = Rig::new(Some(SEAT));
+        rig.spec.seats = 2;
         (0..11).for_each(|_| _ = rig.close(&[], &[]));
         let hashes = vec![(Seat(0), 1.into()), (SEAT, rig.world_after(10).hash())];
         rig.close(
@@ -281,7 +291,7 @@ fn a_joiner_is_told_of_an_old_flag_unless_it_was_raised_before_the_match_started
 #[test]
 fn a_seat_that_gave_two_hashes_counts_once_and_backs_neither() {
     let is_told = |votes: &[(u8, u8)]| {
-        let mut rig = Rig::playing(11);
+        let mut rig = after_turn_10(votes.last().unwrap().0 + 1);
         let own = rig.world_after(10).hash();
         let hash = |vote| if vote == 1 { own } else { StateHash([vote; 8]) };
         let hashes = votes.iter().map(|&(seat, vote)| (Seat(seat), hash(vote))).collect();
