@@ -80,6 +80,7 @@ pub(super) struct DivergenceDetector {
     /// turns go on closing while nothing can be saved, and a flag's deadline is counted in turns.
     unsaved: Vec<ReportEntry>,
     reports_per_turn: usize,
+    turn_hz: u8,
     hash_every: TurnNumber,
     window: TurnNumber,
     pruned_at: TurnNumber,
@@ -126,6 +127,7 @@ impl DivergenceDetector {
             appended: room.report_log.appended,
             unsaved: Vec::new(),
             reports_per_turn: reports_per_turn(room.spec().period()),
+            turn_hz: room.spec().turn_hz,
             hash_every: room.spec().hash_every_turns,
             window: report_log::window_turns(room.spec()),
             pruned_at: room.turns(),
@@ -377,7 +379,11 @@ impl DivergenceDetector {
             return;
         }
         // One that is withheld must not take the place of another in the turn.
-        self.owed.retain(|turn| self.budget.allows(self.reports[turn].new_suspects()));
+        self.owed.retain(|turn| {
+            let suspects = self.reports[turn].new_suspects();
+            self.budget.suspect(suspects, record.state.turns, self.turn_hz);
+            self.budget.allows(suspects)
+        });
         let (state, is_last_turn) = (&record.state, record.state.phase == Phase::Ended);
         // Each report about such a turn makes its flag owed again, so none need take the place of another.
         let awaits_a_majority = |turn: &TurnNumber| {

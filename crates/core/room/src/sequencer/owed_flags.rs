@@ -51,7 +51,7 @@ impl OwedFlags {
         }
     }
 
-    pub fn retain(&mut self, is_owed: impl Fn(&TurnNumber) -> bool) {
+    pub fn retain(&mut self, mut is_owed: impl FnMut(&TurnNumber) -> bool) {
         self.turns.retain(|turn, _| is_owed(turn));
     }
 

@@ -261,6 +261,28 @@ fn flags_that_are_withheld_hold_up_no_other() {
     assert_eq!(table.flagged(), [1]);
 }
 
+/// Whether a spent liar's next divergence is flagged, once it has been in step for this many turns.
+fn is_flagged_after(turns: u32) -> bool {
+    let mut table = with_spent_liars();
+    table.run(turns);
+    let turn = table.room.turns() - 1;
+    table.report(5, turn, 13);
+    table.run(40);
+    table.flagged().contains(&turn)
+}
+
+#[test]
+fn a_seat_that_has_spent_its_flags_is_flagged_again_after_a_minute_in_step() {
+    assert!(is_flagged_after(610));
+}
+
+/// A known bug: see `journal/bugs/a-seat-was-never-flagged-again.md`.
+#[test]
+#[should_panic(expected = "the flag is withheld")]
+fn a_seat_that_diverges_all_the_time_is_flagged_each_time() {
+    assert!(is_flagged_after(50), "the flag is withheld");
+}
+
 /// How many turns an honest seat's input waits behind its reports of a 15 s outage, beside these liars.
 fn wait_after_an_outage(size: u8, liars: Range<u8>) -> Option<TurnNumber> {
     let mut table = Table::playing(MatchSpec { hash_every_turns: 1, ..spec(size) });
