@@ -66,6 +66,7 @@ impl Leader {
             links_due: BTreeMap::new(),
             paces: BTreeMap::new(),
             unsaved: VecDeque::new(),
+            blocked_at: None,
             waiters: Waiters::default(),
             orders: VecDeque::new(),
             receipts: VecDeque::new(),
@@ -215,25 +216,28 @@ impl Leader {
 
     /// Sends a saved turn to every edge that has a feed of its room.
     pub fn publish(&mut self, slot: Slot, turn: &SavedTurn, cx: &mut Context) {
-        let mut saved_at = cx.now;
+        // A follower may have relayed a turn that was waiting for this host's disk, so it counts as on time.
+        let closed = self.unsaved.front().map(|&(_, closed)| closed);
+        let served_at = closed.filter(|_| closed <= self.blocked_at).unwrap_or(cx.now);
+        let mut saved_at = served_at;
         cx.stats.turns_saved += 1;
         for event in turn::leading_events(turn.bytes()) {
             match event {
                 Event::Diverged(_) => cx.stats.divergences += 1,
                 Event::Paused => saved_at = Time::NEVER,
-                Event::Resumed => saved_at = cx.now,
+                Event::Resumed => saved_at = served_at,
                 _ => {}
             }
         }
         let Some(led) = self.led(slot) else { return };
         led.subscribers.send(turn, cx);
         let since = std::mem::replace(&mut led.saved_at, saved_at);
-        if is_stall(cx.now - since, led.period, false)
+        if is_stall(served_at - since, led.period, false)
             && let Ok(turn) = turn::Turn::parse(turn.bytes())
         {
             let wait = Wait {
                 from_ms: cx.unix_ms_at(since),
-                until_ms: cx.unix_ms_at(cx.now),
+                until_ms: cx.unix_ms_at(served_at),
                 turn: turn.number(),
             };
             let id = led.id;
@@ -284,6 +288,9 @@ impl Leader {
 impl Leading<'_> {
     /// Closes the turns that are due, and then attends to waiting calls and maintenance.
     pub fn tick(&mut self, uncompacted_bytes: usize) {
+        if self.consensus.is_blocked() {
+            self.leader.blocked_at = Some(self.cx.now);
+        }
         self.close_turns();
         self.tick_hearings();
         self.tick_calls();

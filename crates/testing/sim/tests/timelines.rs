@@ -59,3 +59,16 @@ fn a_stall_from_a_dead_gateway_is_put_down_to_the_edge() {
         0
     );
 }
+
+#[test]
+fn a_leader_that_waits_for_its_segments_shows_no_stall_for_the_turns_that_were_relayed() {
+    let tally = sweep(3, RUNS, |cell, step| {
+        cell.config.compact_every = ms(300);
+        (cell.edges, cell.matches, cell.heal_at) = (vec![3], vec![duel(30)], ms(20_000));
+        cell.faults = vec![fault(8000, Fault::StallSegments, LEADER, 1500 + 500 * step)];
+    });
+    assert_eq!(tally.get("timelines checked"), RUNS);
+    assert!(tally.get("stalls put down to a room") > 0, "{tally}");
+    assert_eq!(tally.get("stalls put down to an edge"), 0);
+    assert_eq!(tally.get("stalls put down to a player"), 0);
+}

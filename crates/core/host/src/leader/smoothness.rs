@@ -139,7 +139,11 @@ impl Leading<'_> {
         let lost_at = led.subscribers.places[seat].edge_lost_at;
         let is_edge_at_fault =
             left_late || lost_at.is_some_and(|turn| turn.abs_diff(stall.turn) <= near);
-        let (stall, start) = (SeatStall { wait, is_edge_at_fault }, start_second(started_s));
+        let was_blocked =
+            self.leader.blocked_at.is_some_and(|at| self.cx.unix_ms_at(at) >= wait.from_ms);
+        let stall =
+            SeatStall { wait, is_edge_at_fault, is_leader_at_fault: left_late && was_blocked };
+        let start = start_second(started_s);
         self.cx.timelines.note(self.cx.now, hosted.id, Note::SeatStalled { seat, stall, start });
     }
 }

@@ -38,6 +38,8 @@ pub struct Leader {
     pub(super) paces: BTreeMap<u8, Pace>,
     /// The index of each entry with turns that is not yet saved, and when it was closed.
     pub(super) unsaved: VecDeque<(u64, Time)>,
+    /// When it was last unable to apply entries, because its segments were waiting for the disk.
+    pub(super) blocked_at: Option<Time>,
     pub(super) waiters: Waiters,
     /// The entries with an order that are not yet saved, and the seat whose passes each revokes.
     pub(super) orders: VecDeque<(u64, Slot, Option<Seat>)>,

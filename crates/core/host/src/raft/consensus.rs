@@ -492,6 +492,10 @@ impl Consensus {
         self.backlog = is_blocked.then_some(self.backlog.unwrap_or(0));
     }
 
+    pub fn is_blocked(&self) -> bool {
+        self.backlog.is_some()
+    }
+
     fn unapplied_changes(&self) -> usize {
         let unapplied = self.log().after(self.applied);
         unapplied.filter(|entry| matches!(entry.body, Body::Members(_))).count()

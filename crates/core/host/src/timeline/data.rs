@@ -110,7 +110,7 @@ pub struct Connection {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
-    /// The whole match waited.
+    /// The whole match waited, or its leader did.
     Room,
     Edge,
     /// The servers were on time, so it was the player's line or device.
@@ -193,7 +193,8 @@ impl Timeline {
         counts
     }
 
-    pub fn cause(&self, SeatStall { wait, is_edge_at_fault }: &SeatStall) -> Cause {
+    pub fn cause(&self, stall: &SeatStall) -> Cause {
+        let SeatStall { wait, is_edge_at_fault, is_leader_at_fault } = stall;
         let shared_ms: u64 = self.stalls.iter().map(|stall| stall.overlap_ms(wait)).sum();
         // A player that was sent away meanwhile may take much longer to come back than the room did.
         let began_it = |turn: TurnNumber, until_ms, earlier_ms| {
@@ -203,7 +204,8 @@ impl Timeline {
         let led_to_it =
             |it: &Leadership| it.turn.is_some_and(|turn| began_it(turn, it.at_ms, AFTERMATH_MS));
         let before_its_report = wait.until_ms..wait.until_ms + REPORT_WAIT_MS;
-        if 2 * shared_ms > wait.len_ms()
+        if *is_leader_at_fault
+            || 2 * shared_ms > wait.len_ms()
             || self.stalls.iter().any(|stall| began_it(stall.turn, stall.until_ms, 0))
             || self.leaders.iter().any(led_to_it)
         {

@@ -1,5 +1,6 @@
 //! What a leader adds to a timeline, and what replicas tell each other of theirs. Times are Unix milliseconds.
 
+use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::line::Sample;
 use ironfield_protocol::{NodeId, Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,9 @@ pub struct SeatStall {
     pub wait: Wait,
     /// Whether the turn left the player's edge late, or that edge fell silent.
     pub is_edge_at_fault: bool,
+    /// Whether it left late while the leader was waiting for its disk. Other edges may have had it relayed.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub is_leader_at_fault: bool,
 }
 
 /// A host began to lead the match.

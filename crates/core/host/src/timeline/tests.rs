@@ -25,7 +25,7 @@ fn wait(from_ms: u64, len_ms: u64) -> Wait {
 fn stall(seat: u8, wait: Wait) -> Note {
     Note::SeatStalled {
         seat: Seat(seat),
-        stall: SeatStall { wait, is_edge_at_fault: false },
+        stall: SeatStall { wait, is_edge_at_fault: false, is_leader_at_fault: false },
         start: 0,
     }
 }
@@ -80,7 +80,9 @@ fn a_client_cannot_spoil_the_minutes_in_which_it_was_served() {
 #[test]
 fn a_stall_is_the_rooms_only_if_the_room_began_it_or_shared_most_of_it() {
     let (timeline, _) = with([Note::RoomStalled(wait(60_000, 400))]);
-    let cause = |wait, is_edge_at_fault| timeline.cause(&SeatStall { wait, is_edge_at_fault });
+    let cause = |wait, is_edge_at_fault| {
+        timeline.cause(&SeatStall { wait, is_edge_at_fault, is_leader_at_fault: false })
+    };
     assert_eq!(cause(wait(60_080, 410), true), Cause::Room);
     assert_eq!(cause(wait(60_080, 3000), false), Cause::Room);
     assert_eq!(cause(wait(40_000, 30_000), false), Cause::Player);
@@ -124,7 +126,11 @@ fn a_stall_around_a_change_of_leader_is_not_put_down_to_the_player() {
         let led = Leadership { term: 2, at_ms, host: NodeId(2), is_failover, turn };
         let timeline = with([Note::Led(led)]).0;
         let cause = |from_ms| {
-            timeline.cause(&SeatStall { wait: wait(from_ms, 300), is_edge_at_fault: false })
+            timeline.cause(&SeatStall {
+                wait: wait(from_ms, 300),
+                is_edge_at_fault: false,
+                is_leader_at_fault: false,
+            })
         };
         assert_eq!([19_000, 19_900, 20_005, 20_300].map(cause), [Cause::Room; 4]);
         assert_eq!([17_000, 22_000].map(cause), [Cause::Player; 2]);
