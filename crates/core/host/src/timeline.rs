@@ -7,6 +7,7 @@
 pub mod data;
 pub mod minutes;
 pub mod note;
+pub(crate) mod recent;
 pub mod spans;
 pub(crate) mod store;
 pub mod survey;

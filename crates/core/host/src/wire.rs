@@ -20,6 +20,7 @@ use crate::storage::doubt::Loss;
 use crate::storage::late_reports_job::LateReportsJob;
 use crate::timeline::data::Timeline;
 use crate::timeline::note::Note;
+use crate::timeline::recent::MinuteStep;
 use ironfield_core_room::ScanResult;
 use ironfield_protocol::format::{Format, FormatError, Needs, OptionalSince, Since};
 use ironfield_protocol::{Digest, FoundingId, GroupId, MatchId, NodeId};
@@ -115,6 +116,8 @@ pub enum TimelineMessage {
         timelines: Vec<(MatchId, Timeline)>,
         is_last: bool,
     },
+    /// All that the sender knows of the group's recent player-minutes.
+    Minutes(Needs<3>, Vec<MinuteStep>),
 }
 
 /// A message between two replicas of one group.

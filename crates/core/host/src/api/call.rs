@@ -284,6 +284,9 @@ pub struct Overview {
     /// The player-minutes that this host has counted in the last five, as a leader.
     #[serde(default, with = "OptionalSince::<2>")]
     pub recent_minutes: MinuteCounts,
+    /// Those of each group that it holds, whichever leader counted them.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub group_minutes: Vec<(GroupId, MinuteCounts)>,
     #[serde(default, with = "OptionalSince::<2>")]
     pub departures: Box<DeparturesView>,
 }

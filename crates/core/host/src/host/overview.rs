@@ -149,6 +149,7 @@ impl Host {
             awaited_witnesses: cx.cell.awaited_witnesses(cx.me()),
             is_in_doubt: cx.wal.doubt().is_some(),
             recent_minutes: cx.timelines.recent(cx.now),
+            group_minutes: cx.timelines.recent_by_group(cx.now),
             departures: Box::new(self.departures()),
         }
     }

@@ -12,6 +12,15 @@ pub struct MinuteCounts {
     pub rough_by_servers: u64,
 }
 
+impl MinuteCounts {
+    /// Takes the greater of each count, from another who has counted the same minutes.
+    pub fn raise_to(&mut self, other: MinuteCounts) {
+        self.played = self.played.max(other.played);
+        self.rough = self.rough.max(other.rough);
+        self.rough_by_servers = self.rough_by_servers.max(other.rough_by_servers);
+    }
+}
+
 impl AddAssign for MinuteCounts {
     fn add_assign(&mut self, other: MinuteCounts) {
         self.played += other.played;

@@ -7,6 +7,7 @@
 use super::data::{Standstill, Timeline};
 use super::minutes::MinuteCounts;
 use super::note::Note;
+use super::recent::RecentMinutes;
 use crate::outbox::Outbox;
 use crate::wire::{PeerMessage, TimelineMessage};
 use ironfield_protocol::format::Needs;
@@ -23,19 +24,15 @@ const PAGE_SEATS: usize = 64;
 /// How long a page may take. The host then goes on to its next fetch, and asks again later.
 const PAGE_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// The host's recent minutes are counted in this many steps of this length.
-const RECENT_STEPS: u32 = 30;
-const RECENT_STEP: Duration = Duration::from_secs(10);
-
 #[derive(Default)]
 pub struct Timelines {
     pub groups: BTreeMap<GroupId, GroupTimelines>,
     /// Only the first is under way, so that a host which has missed everything crowds out no turn.
     fetches: VecDeque<Fetch>,
     asked_at: Option<Time>,
-    /// The minutes that this host has counted as a leader: in all, and in each recent step, with its start.
+    /// The minutes that this host has counted as a leader: in all, and lately.
     pub counted: MinuteCounts,
-    recent: VecDeque<(Time, MinuteCounts)>,
+    recent: RecentMinutes,
 }
 
 #[derive(Default)]
@@ -48,6 +45,8 @@ pub struct GroupTimelines {
     pub stood_since: Option<Time>,
     /// Whether this replica has noted, as it was deposed, what the others have yet to be told to fetch.
     has_news: bool,
+    /// What its leaders have counted. It outlives their restarts, and the matches.
+    recent: RecentMinutes,
     unsent: Vec<(MatchId, Note)>,
     last_batch: u32,
     send_at: Time,
@@ -72,6 +71,20 @@ fn send(
     }
 }
 
+impl GroupTimelines {
+    fn send_minutes(
+        &self,
+        now: Time,
+        id: GroupId,
+        to: impl IntoIterator<Item = NodeId>,
+        out: &mut Outbox,
+    ) {
+        if let Some(needs) = Needs::met_by(out.format) {
+            send(out, to, id, TimelineMessage::Minutes(needs, self.recent.steps(now).collect()));
+        }
+    }
+}
+
 impl Timelines {
     pub fn get(&self, id: MatchId) -> Option<&Timeline> {
         self.groups.get(&id.group())?.by_match.get(&id)
@@ -82,7 +95,7 @@ impl Timelines {
         let group = self.groups.entry(id.group()).or_default();
         group.unsent.push((id, note));
         let counts = group.by_match.entry(id).or_default().apply(note);
-        self.count(now, counts);
+        self.count(now, id.group(), counts);
     }
 
     /// Notes that the match was waiting for a turn when this host ceased to lead it.
@@ -99,28 +112,26 @@ impl Timelines {
         }
     }
 
-    fn count(&mut self, now: Time, counts: MinuteCounts) {
+    fn count(&mut self, now: Time, group: GroupId, counts: MinuteCounts) {
         self.counted += counts;
-        match self.recent.back_mut() {
-            Some((start, sum)) if now - *start < RECENT_STEP => *sum += counts,
-            _ => {
-                self.recent.drain(..self.recent.len().saturating_sub(RECENT_STEPS as usize));
-                self.recent.push_back((now, counts));
-            }
-        }
+        self.recent.add(now, counts);
+        self.groups.entry(group).or_default().recent.add(now, counts);
     }
 
     /// The minutes that this host has counted in the last five.
     pub fn recent(&self, now: Time) -> MinuteCounts {
-        let mut sum = MinuteCounts::default();
-        let steps =
-            self.recent.iter().filter(|(start, _)| now - *start < RECENT_STEPS * RECENT_STEP);
-        steps.for_each(|&(_, counts)| sum += counts);
-        sum
+        self.recent.total(now)
+    }
+
+    /// Those that any leader has counted, for each group that this host holds.
+    pub fn recent_by_group(&self, now: Time) -> Vec<(GroupId, MinuteCounts)> {
+        self.groups.iter().map(|(&id, group)| (id, group.recent.total(now))).collect()
     }
 
     pub fn is_batch_due(&self, now: Time, id: GroupId) -> bool {
-        self.groups.get(&id).is_some_and(|it| now >= it.send_at && !it.by_match.is_empty())
+        let has_any =
+            |it: &GroupTimelines| !it.by_match.is_empty() || it.recent.steps(now).next().is_some();
+        self.groups.get(&id).is_some_and(|it| now >= it.send_at && has_any(it))
     }
 
     /// Sends the group's new notes. Even an empty batch shows a replica that it has missed some.
@@ -135,6 +146,8 @@ impl Timelines {
         (group.last_batch, group.send_at) = (group.last_batch.wrapping_add(1), now + SEND_EVERY);
         let room_for_as_many = Vec::with_capacity(group.unsent.len());
         let notes = std::mem::replace(&mut group.unsent, room_for_as_many);
+        let to = Vec::from_iter(to);
+        group.send_minutes(now, id, to.iter().copied(), out);
         send(out, to, id, TimelineMessage::Batch { number: group.last_batch, notes });
     }
 
@@ -163,6 +176,11 @@ impl Timelines {
                     self.fetch_from(host, id);
                 }
             }
+            TimelineMessage::Minutes(_, steps) => {
+                if group.recent.merge(now, &steps) && !leads {
+                    group.send_minutes(now, id, [host], out);
+                }
+            }
             TimelineMessage::Behind => self.fetch_from(host, id),
             TimelineMessage::Fetch { after } => {
                 let mut later =
@@ -185,7 +203,7 @@ impl Timelines {
                     counts += group.by_match.entry(id).or_default().merge(timeline);
                 }
                 if leads {
-                    self.count(now, counts);
+                    self.count(now, id, counts);
                 }
                 if let Some(fetch) =
                     self.fetches.pop_front_if(|it| *it == Fetch { host, group: id, after })

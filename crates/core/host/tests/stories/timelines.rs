@@ -119,3 +119,23 @@ fn a_game_lags_by_its_own_silence_and_not_by_that_of_the_game_before_it() {
     cell.run_ms(12_000);
     assert!(lag_after_a_sample(&mut cell) > 80);
 }
+
+#[test]
+fn a_rough_minute_outlives_the_restart_of_every_host_in_turn_and_then_expires() {
+    let mut cell = Cell::new(3);
+    let (_, hosts @ [leader, ..]) = cell.play();
+    connect(&mut cell, leader, 1);
+    let (feed, stall) = (cell.feed(), Stall { turn: 5, wait_ms: 400, ago_ms: 0 });
+    cell.tell(leader, &ToHost::Stall { needs: needs(), feed, seat: SEAT, stall, left_late: false });
+    let rough = |cell: &mut Cell| {
+        hosts.map(|host| cell.overview(host).group_minutes.iter().map(|it| it.1.rough).sum::<u64>())
+    };
+    cell.run_ms(2000);
+    for host in hosts {
+        cell.restart(host);
+        cell.run_ms(5000);
+    }
+    assert_eq!(rough(&mut cell), [1; 3]);
+    cell.idle_s(300);
+    assert_eq!(rough(&mut cell), [0; 3]);
+}

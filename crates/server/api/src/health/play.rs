@@ -8,9 +8,12 @@ use std::collections::BTreeMap;
 
 pub fn of(evidence: &Evidence, busy_ratio: Option<f64>) -> Play {
     let (mut minutes, mut standing) = (MinuteCounts::default(), BTreeMap::new());
-    let mut live = BTreeMap::new();
+    let (mut live, mut by_group) = (BTreeMap::new(), BTreeMap::<_, MinuteCounts>::new());
     for (_, core) in evidence.cores() {
         minutes += core.recent_minutes;
+        for &(id, counts) in &core.group_minutes {
+            by_group.entry(id).or_default().raise_to(counts);
+        }
         for group in &core.groups {
             let most = live.entry(group.id).or_default();
             *most = group.matches_live.max(group.matches_standing.unwrap_or(0)).max(*most);
@@ -20,6 +23,10 @@ pub fn of(evidence: &Evidence, busy_ratio: Option<f64>) -> Play {
             standing.entry(id).and_modify(|least| *least = count.min(*least)).or_insert(count);
         }
     }
+    // The groups remember what a host that has stopped had counted, but only from format 3 on.
+    let mut of_groups = MinuteCounts::default();
+    by_group.into_values().for_each(|counts| of_groups += counts);
+    minutes.raise_to(of_groups);
     Play {
         players: evidence.reports.iter().map(|report| report.load.players).sum(),
         smooth_share: smooth_share(minutes.played, minutes.rough),

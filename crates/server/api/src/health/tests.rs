@@ -66,6 +66,7 @@ fn sound_cell() -> Evidence {
                 untraced: 0,
                 awaited_witnesses: Vec::new(),
                 recent_minutes: Default::default(),
+                group_minutes: Vec::new(),
                 is_in_doubt: false,
                 departures: Default::default(),
             }),
@@ -330,4 +331,16 @@ fn a_leaderless_groups_members_are_not_those_that_a_replaced_replica_remembers()
     group(&mut cell, 1).role = Role::Follower;
     (1..=2).for_each(|host| group(&mut cell, host).replicas = members.into());
     assert_eq!(cell.groups()[0].replicas, members);
+}
+
+#[test]
+fn the_minutes_that_a_restarted_host_had_counted_still_count_once() {
+    use ironfield_core_host::timeline::minutes::MinuteCounts;
+    let (mut cell, counts) =
+        (sound_cell(), MinuteCounts { played: 9, rough: 4, rough_by_servers: 3 });
+    let id = group(&mut cell, 1).id;
+    (2..=3).for_each(|host| core(&mut cell, host).group_minutes = vec![(id, counts)]);
+    core(&mut cell, 2).recent_minutes.played = 5;
+    let play = play::of(&cell, None);
+    assert_eq!((play.player_minutes, play.rough_minutes, play.rough_by_servers), (9, 4, 3));
 }
