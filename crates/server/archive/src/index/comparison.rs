@@ -10,6 +10,7 @@ use futures_util::{StreamExt, stream};
 use ironfield_core_search::{Entry, Tail, Version, entries};
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
+use std::collections::BTreeSet;
 
 const FOLDER_READS_AT_ONCE: usize = 2;
 const BUCKET_READS_AT_ONCE: usize = 48;
@@ -122,6 +123,17 @@ impl Archive {
                 self.index.state().manifest.files.insert(new);
             }
             self.drop_file(file).await;
+        }
+        self.delete_unlisted_files().await
+    }
+
+    /// A host leaves such files if it stops before it saves the manifest, or keeps a bucket's index beside another.
+    /// If it still needs one, it makes that again.
+    async fn delete_unlisted_files(&self) -> Result<()> {
+        let mut unlisted = BTreeSet::from_iter(self.store.index_files().await?);
+        self.index.state().manifest.files.iter().for_each(|it| _ = unlisted.remove(&it.number));
+        for number in unlisted {
+            self.store.delete_index_file(&number.to_string()).await?;
         }
         Ok(())
     }

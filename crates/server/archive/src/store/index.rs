@@ -62,6 +62,11 @@ impl Store {
         }
     }
 
+    /// The numbers of the index's files, whether or not its manifest lists them.
+    pub(crate) async fn index_files(&self) -> Result<Vec<u64>> {
+        self.list_numbers(self.index_path(""), "").await
+    }
+
     pub(crate) async fn delete_index_file(&self, name: &str) -> Result<()> {
         let path = self.index_path(name);
         match self.reach()? {

@@ -205,6 +205,8 @@ fn an_old_file_of_a_buckets_index_hides_no_match_and_keeps_no_player_of_one_that
     (1..=3).for_each(|host| lab.start(host));
     assert_eq!(labels(&api, "").len(), 36);
 
+    // Two hosts that keep the index at once leave a file that the manifest does not list.
+    fs::write(index.join("0/1"), "of-1-0").unwrap();
     // A lifecycle rule deletes all matches but one.
     let gone = ids[1..].iter().flat_map(|&id| files_of(&lab.path("s3/bucket/replays"), id));
     gone.for_each(|path| fs::remove_file(path).unwrap());
