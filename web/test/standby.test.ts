@@ -289,3 +289,15 @@ test("a start ends the pause in which a recorded log stopped", (t) => {
   wait(300);
   assert.deepEqual(standby.heard(), fetches(log.turns.length, [0, 3]));
 });
+
+test("a game whose standby brings another game's input sends nothing until it is welcomed again", (t) => {
+  const { client, dialed, log, newest, standby, wait } = withStandby(t);
+  const inputsHeard = () => dialed.flatMap((edge) => tagged(edge.heard(), INPUT));
+  wait(250);
+  standby.turns(log.add(items.input(0, 9000, [7])));
+  const seq = client.send(Uint8Array.of(7));
+  wait(20);
+  assert.deepEqual(inputsHeard(), []);
+  newest().open().welcome({ head: log.turns.length });
+  assert.deepEqual(inputsHeard(), framed(input(seq)));
+});

@@ -51,6 +51,8 @@ export class Outbox {
    * turns yet, and until then still counts them against the window.
    */
   private savedAhead: { turn: number; length: number }[] = [];
+  /** The last turn in which the seat had an input that was not this game's. */
+  foreignTurn: number | null = null;
   private retryAt: number | null = null;
   /** The reports that have no receipt, and how many of them the current connection has been sent. */
   private readonly reports: Report[] = [];
@@ -184,13 +186,15 @@ export class Outbox {
    */
   settle(turn: number, landed: Input): void {
     this.numberFrom(landed.seq + 1);
+    let saved = false;
     const oldest = () => (this.formerInputs.length > 0 ? this.formerInputs : this.inputs);
     while ((oldest()[0]?.seq ?? Infinity) <= landed.seq) {
       const { seq, payload, firstTurn = Infinity } = oldest().shift()!;
       this.savedAhead.push({ turn, length: payload.length });
-      const saved = firstTurn <= turn && seq === landed.seq && equalBytes(payload, landed.payload);
+      saved = firstTurn <= turn && seq === landed.seq && equalBytes(payload, landed.payload);
       this.notify({ kind: saved ? "input_saved" : "input_lost", seq });
     }
+    if (!saved) this.foreignTurn = turn;
   }
 
   /** Reports every waiting input as lost, because the match's last turn has arrived. */

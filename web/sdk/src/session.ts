@@ -545,7 +545,10 @@ export class Session {
       this.hedge.pushBegan(now);
       this.route.takeRespite();
     }
+    const isNews = turn.number >= Math.max(this.head, this.stream.received);
     this.readTurn(turn, this.spec);
+    // Another game has taken the seat, and the primary has not said so. Further inputs would take that game's numbers.
+    if (isNews && this.outbox.foreignTurn === turn.number) this.closeAll();
   }
 
   /** Takes a turn from any connection. The first copy to arrive is the one that counts. */

@@ -210,7 +210,7 @@ impl Sequencer {
 
     /// Takes a copy of an input or a report that came through the player's standby, and not from the
     /// connection that holds the seat. An input counts only if it directly follows the seat's last
-    /// one, so it can neither skip an input nor take a number that a newly started client was told
+    /// one, so it can neither skip an input nor take the first number that a newly started client was told
     /// to use.
     pub fn act_by_standby(&mut self, seat: Seat, action: Action) {
         let state = &self.record.state;
@@ -223,6 +223,7 @@ impl Sequencer {
         match action {
             Action::Input { seq, payload }
                 if self.inputs.is_next(seat, seq, payload)
+                    && !self.may_have_two_games(seat)
                     && self.lifecycle.admits_input(seat, state) =>
             {
                 cov_mark::hit!(hedged_input_taken);

@@ -70,6 +70,8 @@ pub(crate) struct Outbox {
     /// The turn and length of each saved input that only the standby has brought so far. The first
     /// edge may not have that turn yet, and until then still counts the input against the window.
     saved_ahead: VecDeque<(TurnNumber, usize)>,
+    /// The last turn in which the seat had an input that was not this game's.
+    pub foreign_turn: Option<TurnNumber>,
     retry_at: Time,
     /// The reports that have no receipt, and how many of them the current connection has been sent.
     reports: VecDeque<Report>,
@@ -104,6 +106,7 @@ impl Outbox {
             inputs_sent: 0,
             bytes_sent: 0,
             saved_ahead: VecDeque::new(),
+            foreign_turn: None,
             retry_at: Time::NEVER,
             reports: VecDeque::new(),
             reports_sent: 0,
@@ -243,6 +246,7 @@ impl Outbox {
     /// input that is still waiting has been lost.
     pub fn settle(&mut self, now: Time, turn: TurnNumber, landed: Input, out: &mut Output) {
         self.number_from(landed.seq.saturating_add(1));
+        let mut is_own = false;
         while self
             .former_inputs
             .front()
@@ -252,12 +256,16 @@ impl Outbox {
             let Some(Pending { seq, payload, first_turn, .. }) = self.pop_input() else { break };
             self.saved_ahead.push_back((turn, payload.len()));
             let was_sent = first_turn.is_some_and(|it| it <= turn);
-            if was_sent && seq == landed.seq && *payload == *landed.payload {
+            is_own = was_sent && seq == landed.seq && *payload == *landed.payload;
+            if is_own {
                 out.trace(now, || Trace::Acked { seq, payload: payload.into() });
                 out.notify(Notice::InputSaved { seq });
             } else {
                 out.notify(Notice::InputLost { seq });
             }
+        }
+        if !is_own {
+            self.foreign_turn = Some(turn);
         }
     }
 

@@ -100,3 +100,19 @@ fn a_player_with_no_memory_numbers_clear_of_its_earlier_selves() {
     let third = table.sequencer.attach(table.now, Seat(0));
     assert!(second > 9 + WINDOW_INPUTS as u32 && third > second + WINDOW_INPUTS as u32);
 }
+
+#[test]
+fn a_displaced_games_standby_cannot_take_the_new_games_numbers() {
+    let mut table = Table::playing(spec(2));
+    table.reporting = [Seat(0), Seat(1)].into_iter().collect();
+    table.run(300);
+    let first = table.sequencer.attach(table.now, Seat(0));
+    table.sequencer.log_in(Seat(0), first);
+    send(&mut table, 0, first, 8);
+    for (turns, expected) in [(1, &[first][..]), (150, &[first, first + 1])] {
+        table.run(turns);
+        table.sequencer.act_by_standby(Seat(0), Action::Input { seq: first + 1, payload: b"copy" });
+        table.run(1);
+        assert_eq!(numbers(&table), expected);
+    }
+}

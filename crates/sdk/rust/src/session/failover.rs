@@ -65,7 +65,13 @@ impl Session {
             }
             Ordering::Equal | Ordering::Less => {}
         }
-        self.read_turn(now, conn, turn)
+        let is_news = turn.number() >= self.head();
+        self.read_turn(now, conn, turn)?;
+        // Another game has taken the seat, and the primary has not said so. Further inputs would take that game's numbers.
+        if is_news && self.outbox.foreign_turn == Some(turn.number()) {
+            self.reconnect(now);
+        }
+        Ok(())
     }
 
     pub(super) fn read_standby_message(

@@ -392,3 +392,15 @@ fn a_standby_is_sought_however_many_edges_lack_the_transport() {
     rig.live(1, 300);
     assert!(rig.conns.iter().any(|conn| conn.node == 5));
 }
+
+#[test]
+fn a_game_whose_standby_brings_another_games_input_sends_nothing_until_it_is_welcomed_again() {
+    let mut rig = with_standby();
+    rig.wait(250);
+    let number = rig.close(&[(9000, b"a")], &[]);
+    rig.deliver(STANDBY, number);
+    let seq = rig.send(b"a");
+    assert!(rig.conns.iter().all(|conn| conn.input_seqs().is_empty()));
+    rig.welcome(rig.newest());
+    assert_eq!(rig.conns[rig.newest()].input_seqs(), [seq]);
+}
