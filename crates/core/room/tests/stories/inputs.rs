@@ -116,3 +116,18 @@ fn a_displaced_games_standby_cannot_take_the_new_games_numbers() {
         assert_eq!(numbers(&table), expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "the old game's copy has landed")]
+fn the_standby_of_a_displaced_game_that_was_far_behind_cannot_take_the_new_games_numbers() {
+    let mut table = Table::playing(spec(2));
+    table.run(1);
+    table.report(0, 0, 1);
+    table.run(200);
+    let first = table.sequencer.attach(table.now, Seat(0));
+    table.sequencer.log_in(Seat(0), first);
+    send(&mut table, 0, first, 8);
+    table.sequencer.act_by_standby(Seat(0), Action::Input { seq: first + 1, payload: b"copy" });
+    table.run(1);
+    assert!(!numbers(&table).contains(&(first + 1)), "the old game's copy has landed");
+}
