@@ -1962,7 +1962,7 @@ An independent review read the changes since 3b64d74d, other than those to seats
 
 - Tablets of idempotency keys never expired, so after 500,000 keyed creates a busy cell would have refused every other. That is fixed.
 - `damaged-tablets` stops a group inside the fault model, in one seed of 120. The simulator does not count a tablet as a piece, so that seed may have destroyed every copy of one. The story does not.
-- [`lone-zone-gives-up-another`](../docs/known-issues.md#lone-zone-gives-up-another) was reproduced on real processes. Without the command, a zone that is cut off still makes and ends matches, but archives none.
+- `lone-zone-gives-up-another` was reproduced on real processes. Without the command, a zone that is cut off still makes and ends matches, but archives none.
   If it is then wiped they get a 503. So the fault model allows a zone's wipe only while `health` passes.
 
 **Other runs.** The scripts of the first five are not kept.

@@ -26,7 +26,7 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// How many groups of `host` might have no majority without it, and have not stopped for good. One that has none
 /// with it either counts too, since another of its hosts may be about to return. Hosts that are
 /// about to stop are not counted on, and nor is one that gave no report. Two of
-/// those that stay must have room on their disks, and hear each other.
+/// those that stay must have room on their disks, and hear each other on both ports.
 fn groups_that_need(evidence: &Evidence, host: NodeId) -> usize {
     let is_leaving =
         |id| evidence.reports.iter().any(|it| it.status.info.id == id && it.is_leaving);
@@ -35,7 +35,9 @@ fn groups_that_need(evidence: &Evidence, host: NodeId) -> usize {
         core.hosts.iter().find(|host| host.id == of)
     };
     let can_count_on = |of, from| {
-        view(of, from).is_some_and(|it| it.heard) && !view(of, of).is_some_and(|it| it.out_of_room)
+        view(of, from).is_some_and(|it| it.heard)
+            && !view(of, of).is_some_and(|it| it.out_of_room)
+            && !evidence.apis_cut_off_from(from).contains(&of)
     };
     let needs_it = |group: &&GroupStatus| {
         let replicas = || group.replicas.iter().copied();

@@ -45,6 +45,7 @@ const CHECKS: &[fn(&Evidence) -> Vec<Problem>] = &[
     nodes::nobody_clashes,
     nodes::all_are_ready,
     nodes::hosts_hear_each_other,
+    nodes::hosts_can_call_each_other,
     nodes::hosts_are_admitted,
     groups::cell_is_founded,
     nodes::cell_is_listed,

@@ -8,6 +8,9 @@ use std::collections::BTreeSet;
 
 const CLOCK_ERROR_MAX_S: u64 = 60;
 
+/// By this time after a host's start, the calls that failed while it was down have been repeated.
+const CALLED_AGAIN_WITHIN_S: u64 = 10;
+
 pub fn nobody_clashes(evidence: &Evidence) -> Vec<Problem> {
     let clashes: BTreeSet<_> = evidence.reports.iter().flat_map(|it| &it.clashes).collect();
     clashes
@@ -101,6 +104,29 @@ pub fn hosts_hear_each_other(evidence: &Evidence) -> Vec<Problem> {
         (!unheard.is_empty()).then(|| {
             ProblemName::HostsUnheard
                 .says(format!("Host {id} does not hear host(s) {}.", listed(&unheard)))
+        })
+    });
+    problems.collect()
+}
+
+impl Evidence {
+    /// The hosts that have given a report, and whose API host `id` cannot call.
+    pub fn apis_cut_off_from(&self, id: NodeId) -> Vec<NodeId> {
+        let is_up = |&host: &NodeId| {
+            self.report_of(host).is_some_and(|it| it.status.uptime_s >= CALLED_AGAIN_WITHIN_S)
+        };
+        let unanswering = self.report_of(id).into_iter().flat_map(|it| &it.unanswering_apis);
+        unanswering.copied().filter(is_up).collect()
+    }
+}
+
+/// Only the two ends notice a broken path between their APIs, and they need it once a third host is taken away.
+pub fn hosts_can_call_each_other(evidence: &Evidence) -> Vec<Problem> {
+    let problems = evidence.cores().filter_map(|(id, _)| {
+        let hosts = evidence.apis_cut_off_from(id);
+        (!hosts.is_empty()).then(|| {
+            ProblemName::HostsUnheard
+                .says(format!("Host {id} cannot call the API of host(s) {}.", listed(&hosts)))
         })
     });
     problems.collect()

@@ -5,7 +5,7 @@ use crate::{Node, Result, telemetry};
 use ironfield_core_host::{Call, Overview, Reply};
 use ironfield_protocol::api::{NodeState, NodeStatus};
 use ironfield_protocol::format::OptionalSince;
-use ironfield_protocol::{CellId, NodeInfo};
+use ironfield_protocol::{CellId, NodeId, NodeInfo};
 use ironfield_server_membership::Load;
 use ironfield_server_net::keys::KeysSummary;
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,9 @@ pub struct NodeReport {
     /// The cells that the key group has heard of, and of which this host has no record.
     #[serde(default, with = "OptionalSince::<3>")]
     pub unrecorded_cells: Vec<CellId>,
+    /// The hosts whose API did not answer this node's latest call.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub unanswering_apis: Vec<NodeId>,
 }
 
 impl NodeReport {
@@ -111,7 +114,10 @@ impl Rpc for GetReport {
         let unlisted = view.unlisted().filter(|_| node.host.is_some() && is_due);
         let cause = view.registry_error.as_ref().map(|it| format!(" ({it})")).unwrap_or_default();
         let missed = node.missed_cells.lock().unwrap().clone().into_iter();
+        let mut unanswering = node.own_hosts();
+        unanswering.retain(|it| !node.is_me(it) && node.membership.liveness().suspects(it));
         Ok(NodeReport {
+            unanswering_apis: unanswering.iter().map(|it| it.id).collect(),
             unrecorded_cells: missed
                 .filter(|&it| it != node.info.cell && view.record(it).is_none())
                 .collect(),

@@ -50,6 +50,7 @@ fn sound_cell() -> Evidence {
         NodeReport {
             region: None,
             unrecorded_cells: Vec::new(),
+            unanswering_apis: Vec::new(),
             has_expired_certificate: false,
             keys: Default::default(),
             unix_s: Some(0),
@@ -122,6 +123,17 @@ fn untraced_losses_have_no_version_to_accept_until_every_host_has_noted_its_own(
     assert_eq!(cell.untraced(), None);
     (1..=3).for_each(|host| core(&mut cell, host).untraced = 5);
     assert_eq!(cell.untraced(), Some(5));
+}
+
+#[test]
+fn no_host_can_go_while_the_other_two_cannot_call_each_other() {
+    let mut cell = sound_cell();
+    cell.reports[0].unanswering_apis.push(HOSTS[1]);
+    assert_eq!(cell.problems(), [], "host 2 has only just started");
+    cell.reports[1].status.uptime_s = 60;
+    assert!(cell.problems().iter().any(|it| it.text.contains("call the API of host(s) 2")));
+    assert!(objection(&cell, HOSTS[2]).is_some());
+    assert_eq!(objection(&cell, HOSTS[1]), None, "either end may go");
 }
 
 #[test]
