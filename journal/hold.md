@@ -83,6 +83,15 @@ Seeds 0 to 119 of each mix, on a02fbb64 and after the longer waits, late claims 
 | `plain,backups,drop-in` | 632, 633 | 66, 67 | 1, 0 |
 | `upgrade,backups` | 697, 937 | 69, 65 | 10, 6 |
 
+The same seeds, before and after surveys showed what a majority had saved, seals heard their players, and lobbies waited for the archive. The simulator's clients all send links,
+and its archive never lacks just one host, so only the stories show what those two rules cost. Seed 60 of the second mix fails in both builds, for an input of a revoked pass.
+
+| Mix | Holds | Matches resumed after a cut-off | Runs with backups that nobody noticed |
+|---|---|---|---|
+| `plain,backups` | 626, 623 | 77, 74 | 0, 0 |
+| `plain,backups,officials` | 644, 645 | 65, 67 | 0, 0 |
+| `upgrade,backups` | 893, 848 | 72, 72 | 4, 5 |
+
 ## What is left
 
 A turn can still change if the backups go unnoticed and nobody who has had a later turn returns during the hold. The hosts and every

@@ -22,7 +22,8 @@ give the room the same kinds of claim, and in the second a turn would change.
 
 | Option | Why not |
 |---|---|
-| Let the confirming seats outvote it | They may have lost contact just as the backups were made |
+| Let two confirming seats outvote it | Tried. It mends the first of those tests and breaks the second: they may have lost contact just as the backups were made |
+| Believe only a claim that comes with a link | Tried. Backups then changed a turn of clients that send none (`seats_that_are_ahead_need_no_proof`). And the hosts cannot check the link of a turn that they lack, so a liar would invent one |
 | Bound the number by the match's age | It trusts clocks after a power cut, and one turn more is always within the bound |
 | Demand an edge's signature of the turn | No released client has one, and its claim must count. A liar would pose as such a client from its first `Hello` |
 

@@ -25,4 +25,4 @@ and `a_replica_that_runs_on_beside_two_blank_disks_lists_the_matches_that_a_seal
 
 ## Cost
 
-A sealed group's expired and made-up ids get that 409 too, which needs format 3. A match that no disk knows is still not in the feed, since nobody has its id.
+A sealed group's expired and made-up ids get that 409 too, which needs format 3. A match that no disk knows reaches the feed [only if a player returns](a-seal-left-an-unknown-match-out-of-the-feed.md).

@@ -19,6 +19,9 @@ name its link or a later one, and no seat names another. One seat is not enough,
 
 If fewer than two seats are waiting at the seal, the turns are left out. So is a turn with `Ended`, since a link does not confirm the rest of a result.
 
+A follower would know its whole log to be committed if leaders sent only what they had synced. That was tried. It puts two syncs in a row before every turn, and it broke both stories of
+a degraded leader in `reach.rs`. Nor does it help if the remaining disk is the leader's.
+
 ## Test
 
 `a_seal_keeps_the_last_turn_of_the_remaining_disk_if_two_seats_had_it_and_none_had_another` and `seats_that_had_as_many_turns_as_a_deposed_leader_do_not_have_its_turns_kept`.

@@ -18,8 +18,8 @@ It makes segments of its whole log, which is safe since no two segments have one
 
 ## What stays
 
-The last turns of the remaining log are still left out, though players may have had them. That disk is the same if the leader died before its own sync, and the other two saved
-another turn in that place. Keeping them is the planted bug "the whole log is kept", which changes a turn. Read errors that last over 20 s are taken for damage.
+The last turns of the remaining log are left out, [unless players confirm them](a-seal-dropped-the-last-turns.md). That disk is the same if the leader died before its own sync, and the other two saved
+another turn in that place. Keeping them is the planted bug "the whole log is kept", which changes a turn. Read errors that last over 20 s [were mended later](a-seal-deleted-turns-that-it-could-not-read.md).
 
 ## Test
 

@@ -14,6 +14,9 @@ The disks are the same if they are backups, and the seats have since been assign
 
 A wait of 30 s. After backups, the lobby then started by its timeout, and turn 0 changed before its player was back.
 
+The same, in a lobby whose start timeout outlasts the ten minutes. The backend then assigned a new player, whose arrival started the match and changed turn 0.
+To take orders but close no turn would be safe from that. It was not built, since it would seat players in a lobby that cannot start for ten minutes.
+
 ## Test
 
 `a_lobby_whose_seats_are_all_open_takes_a_player_half_a_minute_after_a_power_cut` is expected to fail. The shorter wait mends it, and breaks

@@ -15,6 +15,8 @@ Nobody confirms the log. The disks and the claims are the same after backups.
 
 Letting a match with any outcome play on after the ten minutes. After backups, it then changed a turn that had been sent out.
 
+Playing on after the ten minutes only if most of the awaited seats are back. That changed a turn too, since games that have restarted have forgotten the later turns, however many they are.
+
 ## Test
 
 `seats_that_restart_from_snapshots_play_on_though_one_is_out_and_one_is_gone` is expected to fail. Playing on mends it, and breaks

@@ -323,6 +323,13 @@ fn a_lone_seat_that_is_ahead_is_not_outvoted() {
 }
 
 #[test]
+fn seats_that_are_ahead_need_no_proof() {
+    let (mut story, _) = Story::restored();
+    (0..3).for_each(|seat| story.attach(seat, Some(story.seen()), None));
+    assert_eq!(story.cut_off_within(3).reason, CutOffReason::Ahead);
+}
+
+#[test]
 fn an_edge_that_has_had_more_turns_cuts_the_match_off() {
     let (mut story, end) = Story::restored();
     let (needs, feed) = (Needs::met_by(Format::NEWEST).unwrap(), story.cell.feed());
