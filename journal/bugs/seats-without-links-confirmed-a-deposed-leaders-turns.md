@@ -6,6 +6,8 @@
 
 Two disks went back to backups beside a deposed leader's unsaved turns. Every seat returned with no `Link`, and no more turns than that leader. The match played on, and their last turns changed.
 
+A first fix let no such seat confirm a turn in doubt. An audit of churn then found a match that stayed held after a true power cut, since one seat was away and the others sent no link.
+
 ## Cause
 
 A hold ended once every seat was back, whatever each could show. To cut the match off would have cost such clients nearly every true power cut, since the last turn was always in doubt:
@@ -27,3 +29,4 @@ The model splits if an entry counts that a voter has only copied in a later term
 ## Cost
 
 A match whose clients all send no link is cut off if a power cut also loses a disk for good, and their last turn was on that disk and just one other. A survey's answer has two more fields.
+A cell in format 2 has only the first fix.
