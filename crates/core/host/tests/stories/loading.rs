@@ -2,6 +2,7 @@
 
 use crate::cell::Cell;
 use ironfield_core_host::{Call, Refusal, Reply};
+use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{MatchId, MatchSpec, NodeId, frame};
 use std::time::Duration;
 
@@ -60,4 +61,40 @@ fn a_piece_of_a_match_that_was_given_up_meanwhile_may_be_tried_again() {
     cell.call(LEADER, create).unwrap();
     assert_eq!(cell.call(LEADER, last.clone()).err(), Some(Refusal::LoadingInterrupted));
     [first, last].into_iter().for_each(|piece| _ = cell.call(LEADER, piece).unwrap());
+}
+
+/// Has a player ask every host for the match once a second, until it is told of a cut-off.
+fn knock(cell: &mut Cell, match_id: MatchId, seconds: u64) {
+    for second in 0..seconds {
+        let (feed, from, urgency) = (FeedId(1000 + second), Some(5), Urgency::Player);
+        if cell.cut_offs.is_empty() {
+            (1..=3).for_each(|it| {
+                cell.tell(NodeId(it), &ToHost::Open { feed, match_id, from, urgency })
+            });
+            cell.run_ms(1000);
+        }
+    }
+}
+
+#[test]
+fn the_players_of_a_match_whose_loading_backups_have_undone_are_told_that_it_is_cut_off() {
+    let (mut cell, id, [_, first, last]) = interrupted();
+    cell.call(LEADER, first).unwrap();
+    let backups = cell.disks.clone();
+    cell.call(LEADER, last).unwrap();
+    cell.disks = backups;
+    (1..=3).for_each(|host| cell.start(NodeId(host)));
+    knock(&mut cell, id, 30);
+    assert_eq!(cell.cut_offs, [0]);
+}
+
+#[test]
+fn a_player_who_comes_early_does_not_end_a_loading_that_goes_on() {
+    let (mut cell, id, [_, first, last]) = interrupted();
+    knock(&mut cell, id, 30);
+    (1..=3).for_each(|host| cell.start(NodeId(host)));
+    for piece in [first.clone(), first, last] {
+        knock(&mut cell, id, 8);
+        cell.call(cell.raft_leaders(id)[0], piece).unwrap();
+    }
 }
