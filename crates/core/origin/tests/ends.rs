@@ -5,7 +5,7 @@ use ironfield_core_origin::{
 };
 use ironfield_protocol::broadcast::{File, Head, Stage};
 use ironfield_protocol::client::{
-    ClientMessage, CloseReason, ServerMessage, Start, Welcome, cut_off_detail,
+    ClientMessage, CloseReason, ServerMessage, Start, TURNS_LOST, Welcome, cut_off_detail,
 };
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_protocol::turn::TurnWriter;
@@ -27,6 +27,8 @@ struct Rig {
     /// Why there is no replay, if there is none.
     no_replay: Option<Refusal>,
     last_status: u16,
+    /// Whether the edge finds the turns within the delay to be lost.
+    has_lost_turns: bool,
 }
 
 impl Rig {
@@ -42,6 +44,7 @@ impl Rig {
             is_archived: false,
             no_replay: None,
             last_status: 0,
+            has_lost_turns: false,
         }
     }
 
@@ -110,7 +113,11 @@ impl Rig {
                 }
             }
             self.now += TICK;
-            if let Some(view) = self.lifting.take() {
+            if let Some(view) = self.lifting.take_if(|_| self.has_lost_turns) {
+                let (why, detail, mut out) = (CloseReason::NoSuchMatch, TURNS_LOST, Vec::new());
+                frame::put(&mut out, &ServerMessage::Bye { why, detail });
+                self.origin.received(self.now, view, &out);
+            } else if let Some(view) = self.lifting.take() {
                 self.send(view, TURNS - self.delay..TURNS);
             }
             self.origin.tick(self.now);
@@ -154,4 +161,17 @@ fn a_viewer_of_a_match_that_has_expired_or_was_lost_in_a_seal_is_not_told_to_ret
         assert!(rig.head().is_none());
         assert_eq!(rig.last_status, status);
     }
+}
+
+#[test]
+fn a_match_whose_turns_are_lost_is_not_called_live_until_they_are_back() {
+    let no_replay = Some(Refusal::TurnsLost);
+    let mut rig = Rig { has_lost_turns: true, no_replay, ..Rig::new(Stage::CutOff, TURNS) };
+    rig.head();
+    for _ in 0..3 {
+        assert_eq!((rig.head().map(|it| it.stage), rig.last_status), (None, 409));
+    }
+    rig.has_lost_turns = false;
+    rig.head();
+    assert_eq!(rig.head().map(|it| (it.turns, it.stage)), Some((TURNS, Stage::CutOff)));
 }

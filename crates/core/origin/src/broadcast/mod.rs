@@ -61,6 +61,8 @@ pub struct Broadcast {
     end_awaited_until: Time,
     /// Whether the edge's last word was that the match, or its turns, are no longer there.
     is_gone_from_edge: bool,
+    /// The turn at which the tail was last told that turns are lost. The match is not called live until it gets further.
+    lost_at: Option<TurnNumber>,
     withdrawn: Vec<TurnNumber>,
     /// Whether the edge has told of the match's end, and so of every withdrawal before it.
     has_seen_end: bool,
@@ -86,6 +88,7 @@ impl Broadcast {
             end: None,
             end_awaited_until: Time::ZERO,
             is_gone_from_edge: false,
+            lost_at: None,
             withdrawn: Vec::new(),
             has_seen_end: false,
             offer: None,
@@ -155,6 +158,10 @@ impl Broadcast {
     /// Returns a file's body, or sets about getting it.
     fn file(&mut self, file: File, cx: &mut Context) -> Poll<Result<Bytes, Refusal>> {
         let (turns, stage) = ready!(self.progress(cx));
+        let is_stuck = self.tail.as_ref().is_some_and(|tail| Some(tail.next) <= self.lost_at);
+        if file == File::Head && stage == Stage::Live && is_stuck {
+            return Poll::Ready(Err(Refusal::TurnsLost));
+        }
         let mut contents = Vec::new();
         match file {
             File::Head => {

@@ -199,8 +199,9 @@ impl Broadcast {
                 self.hang_up(purpose, cx);
             }
             (Purpose::Tail, ServerMessage::Bye { why, detail }) => {
-                self.is_gone_from_edge =
-                    why == CloseReason::NoSuchMatch || detail.starts_with(TURNS_LOST);
+                let are_lost = detail.starts_with(TURNS_LOST);
+                self.is_gone_from_edge = why == CloseReason::NoSuchMatch || are_lost;
+                self.lost_at = self.tail.as_ref().filter(|_| are_lost).map(|tail| tail.next);
                 return Err(Malformed::BadMessage);
             }
             (Purpose::OldTurns, ServerMessage::Turn(turn)) => self.read_old_turn(turn, cx)?,
