@@ -11,6 +11,7 @@ use crate::net::MachineState;
 use crate::scenario::{Scenario, pick};
 use crate::sim::Sim;
 use fastrand::Rng;
+use ironfield_core_host::inspect::DiskState;
 use ironfield_core_host::{Call, RemovalCase};
 use ironfield_protocol::Time;
 use ironfield_protocol::format::{Format, Needs};
@@ -97,7 +98,16 @@ impl Sim<'_> {
             if departures.away.get(&at).is_some_and(|&due| due <= now || is_healed) {
                 departures.away.remove(&at);
                 departures.unlisted.remove(&at);
-                if !machine.is_up() && !machine.has_a_double() && world.events.one_in(2) {
+                // The end of another fault may have started it early, so that it has joined again.
+                let removal =
+                    DiskState::from(machine.disk.read_log()).register.departures.removal(node(at));
+                let has_rejoined = removal.is_some_and(|it| it.is_reused)
+                    && !departures.on_old_disks.contains_key(&at);
+                if !machine.is_up()
+                    && !machine.has_a_double()
+                    && world.events.one_in(2)
+                    && !has_rejoined
+                {
                     machine.disk.files = Files::default();
                 }
                 world.oracle.tally.add("ids used again", machine.disk.files.log.is_empty().into());
@@ -127,9 +137,11 @@ impl Sim<'_> {
             let census = Census::take(&self.machines[..self.world.scenario.hosts]);
             let is_proven = !case.has_nothing_to_lose();
             let needing = census.group_that_needs(at).filter(|_| is_proven);
+            let is_blank =
+                DiskState::from(self.machines[at].disk.read_log()).register.key_group.is_none();
             let on_old_disks = &mut self.world.operator.departures.on_old_disks;
             on_old_disks.remove(&at);
-            on_old_disks.extend(is_proven.then_some((at, false)));
+            on_old_disks.extend((is_proven && !is_blank).then_some((at, false)));
             tracing::warn!("{call:?}");
             self.world.oracle.expect("removal", needing.is_none(), || {
                 format!("node {host} is removed, though {needing:?} counts on its log")

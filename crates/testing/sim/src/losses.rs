@@ -14,8 +14,10 @@ use crate::event_queue::ms;
 use crate::fault::Fault;
 use crate::machine::{Machine, node};
 use crate::net::MachineState;
+use crate::oracle::widen;
 use crate::sim::Sim;
 use crate::tally;
+use ironfield_core_host::inspect::DiskState;
 use ironfield_core_host::{Call, SegmentId, Stored, contents};
 use ironfield_protocol::{FoundingId, GroupId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -133,10 +135,27 @@ impl Sim<'_> {
         losses.is_cell_erased |= is_erased;
     }
 
+    /// Notes a fault that may have taken something from a disk, even of a group that is sealed already.
+    pub fn note_harm(&mut self) {
+        let now = self.world.events.now;
+        widen(&mut self.world.oracle.causes.disks_harmed, now..=now);
+        self.world.oracle.causes.given_up.clone().into_iter().for_each(|it| self.note_given_up(it));
+    }
+
+    fn note_given_up(&mut self, group: GroupId) {
+        let working = self.machines.iter().filter(|machine| !machine.is_lost());
+        let logs =
+            working.filter_map(|it| DiskState::from(it.disk.read_log()).intact_logs.remove(&group));
+        let commit = logs.map(|log| log.hard_state.commit).max();
+        self.world.oracle.on_given_up(group, commit.unwrap_or(0));
+    }
+
     /// Notes the group or the hosts that this call gives up, if it is such a command.
     pub fn note_command(&mut self, call: &Call) {
-        if let Call::AcceptDamage(group) = call {
-            self.world.oracle.causes.given_up.insert(*group);
+        if let Call::AcceptDamage(group) = call
+            && !self.world.oracle.causes.given_up.contains(group)
+        {
+            self.note_given_up(*group);
         }
         let is_named = |machine: &&Machine| match call {
             Call::AcceptLoss(host) => *host == node(machine.index),

@@ -135,7 +135,7 @@ impl Path {
                     return self.retries.push(Fetch { id: ConnId(id.0), url });
                 }
                 self.shunned.retain(|&it, _| it != machine || answer.status == 503);
-                keep(&url, &answer, world);
+                keep(self.room, &url, &answer, world);
                 self.respond(ConnId(id.0), url, answer, world);
             }
             Effect::Dial(view, hello) => {
@@ -205,13 +205,11 @@ impl Path {
 }
 
 /// Keeps an origin's answer as its header allows, and checks that an immutable file has not changed.
-fn keep(url: &str, answer: &Answer, world: &mut World) {
+fn keep(room: usize, url: &str, answer: &Answer, world: &mut World) {
     let until = if answer.cache_control.contains("immutable") {
         let first = world.cache.immutable.entry(url.into()).or_insert_with(|| answer.body.to_vec());
-        // If a turn has changed, the checks of its clients weigh that.
-        let is_excused = world.scenario.may_lose_data();
-        let is_same = *first == answer.body || is_excused;
-        world.oracle.expect("broadcast", is_same, || format!("{url} has changed"));
+        let is_same = *first == answer.body;
+        world.oracle.expect("broadcast", is_same, || format!("{url} of match {room} has changed"));
         Time::NEVER
     } else if answer.cache_control.contains("s-maxage") {
         world.events.now + BRIEFLY

@@ -4,13 +4,15 @@
 use super::model::{MatchModel, Report};
 use super::{Verdict, require};
 use crate::tally::Tally;
-use ironfield_protocol::{Seat, TurnNumber};
+use ironfield_protocol::{Seat, Time, TurnNumber};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 pub const PROMPT_TURNS: TurnNumber = 10;
 const FLAG_TURNS: TurnNumber = 40;
 
-pub fn check(model: &MatchModel, tally: &mut Tally) -> Verdict {
+/// A flag may be late only if one of its reports was sent before the end of `lost`, and it fell due after the start.
+pub fn check(model: &MatchModel, lost: Option<RangeInclusive<Time>>, tally: &mut Tally) -> Verdict {
     let mut by_turn = BTreeMap::<_, Vec<_>>::new();
     model.reports.iter().for_each(|report| by_turn.entry(report.turn).or_default().push(report));
     by_turn.values_mut().for_each(|reports| reports.sort_by_key(|report| report.seat));
@@ -29,7 +31,8 @@ pub fn check(model: &MatchModel, tally: &mut Tally) -> Verdict {
         return Ok(());
     }
     let seats = (0..model.spec.seats).flat_map(|b| (0..b).map(move |a| (Seat(a), Seat(b))));
-    for Run { after, before, deadline } in seats.flat_map(|pair| runs(model, &by_turn, pair)) {
+    for Run { after, before, deadline } in seats.flat_map(|pair| runs(model, &by_turn, pair, &lost))
+    {
         let Some(deadline) = deadline.filter(|&deadline| deadline < model.turns()) else {
             continue;
         };
@@ -53,6 +56,7 @@ fn runs(
     model: &MatchModel,
     by_turn: &BTreeMap<TurnNumber, Vec<&Report>>,
     (a, b): (Seat, Seat),
+    lost: &Option<RangeInclusive<Time>>,
 ) -> Vec<Run> {
     let mut runs = Vec::new();
     let mut run = Run { after: None, before: TurnNumber::MAX, deadline: None };
@@ -64,10 +68,15 @@ fn runs(
         let pairs = || of(a).flat_map(|x| of(b).map(move |y| (x, y)));
         let conflicts = || pairs().filter(|(x, y)| x.hash != y.hash);
         if conflicts().next().is_some() {
-            let heard =
-                conflicts().filter_map(|(x, y)| Some(model.heard_by(x)?.max(model.heard_by(y)?)));
-            let count_from = |heard| if heard <= n + PROMPT_TURNS { n } else { heard };
-            let deadline = heard.min().map(|heard| count_from(heard) + FLAG_TURNS);
+            let deadline = conflicts().filter_map(|(x, y)| {
+                let heard = model.heard_by(x)?.max(model.heard_by(y)?);
+                let deadline = FLAG_TURNS + if heard <= n + PROMPT_TURNS { n } else { heard };
+                let may_be_lost = lost.as_ref().is_some_and(|lost| {
+                    x.sent_at.min(y.sent_at) <= *lost.end()
+                        && model.closed(deadline) >= *lost.start()
+                });
+                (!may_be_lost).then_some(deadline)
+            });
             run.deadline = run.deadline.into_iter().chain(deadline).min();
         } else if pairs().next().is_some() {
             runs.push(Run { before: n, ..run });

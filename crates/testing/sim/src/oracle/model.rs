@@ -11,6 +11,7 @@ use ironfield_protocol::{
     InputSeq, Link, MatchId, MatchSpec, PassGeneration, Seat, SeatSet, StateHash, Time, TurnNumber,
 };
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// How far ahead of its rate a match may get in all, under P9 (never faster).
@@ -277,11 +278,17 @@ impl MatchModel {
     }
 
     /// Checks that no spectator got a turn before the match had ended or gone the spectators' delay
-    /// further.
-    pub fn check_delay(&self) -> Verdict {
+    /// further. A turn of the time that backups have `lost` may have released one from before them.
+    pub fn check_delay(&self, lost: Option<RangeInclusive<Time>>) -> Verdict {
         self.watched.iter().try_for_each(|&(at, n)| {
             let needed = (n + self.spec.spectator_delay_turns).min(self.turns() - 1);
-            require("delay", self.closed(needed) <= at, || format!("turn {n} was watched too soon"))
+            let was_closed_before = lost.as_ref().is_some_and(|lost| {
+                *lost.start() <= at
+                    && self.closed(n) + self.spec.period() * (needed - n) <= *lost.end()
+            });
+            require("delay", self.closed(needed) <= at || was_closed_before, || {
+                format!("turn {n} was watched too soon")
+            })
         })
     }
 }

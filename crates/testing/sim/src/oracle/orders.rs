@@ -154,7 +154,7 @@ impl Oracle {
         }
         let Some(result) = &status.result else { return };
         // A revocation is in no turn, so it may be lost with the end of a log though no turn changes.
-        let answered_by = if self.may_have_forgotten(room) { Time::ZERO } else { asked_at };
+        let answered_by = self.lost_time(room).map_or(asked_at, |lost| asked_at.min(*lost.start()));
         let verdict = self.models[room].orders.check_result(result, answered_by);
         self.judge(verdict);
         let outcomes = result.seats.iter().filter(|seat| seat.outcome.is_some()).count();

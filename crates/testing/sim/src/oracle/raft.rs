@@ -9,11 +9,12 @@
 //! - A replica that takes part again has forgotten no vote, and no committed entry that it
 //!   acknowledged: P19 (stale nodes wait).
 
-use super::{Verdict, require};
+use super::{Verdict, require, widen};
 use crate::machine::node;
 use ironfield_core_host::inspect::{ActiveReplica, Entry, Kind, Log, Position, RaftMessage};
-use ironfield_protocol::{GroupId, NodeId};
+use ironfield_protocol::{GroupId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 /// Everything that has been seen of every group.
 #[derive(Default)]
@@ -34,8 +35,10 @@ struct History {
     /// Each host's newest acknowledgement: the leader's term, and the index up to which it matched.
     acknowledged: BTreeMap<NodeId, Position>,
     /// The committed entries by index, each with the term of the replica that first saw it
-    /// committed.
-    committed: BTreeMap<u64, (Entry, u64)>,
+    /// committed, and the time.
+    committed: BTreeMap<u64, (Entry, u64, Time)>,
+    /// From the commit of the first entry that has been lost, until the group last went on without one.
+    lost_time: Option<RangeInclusive<Time>>,
 }
 
 /// How far the active replicas of one process have been checked: each one's commit index.
@@ -45,6 +48,23 @@ pub struct Checked(BTreeMap<GroupId, u64>);
 impl Raft {
     fn history(&mut self, group: GroupId) -> &mut History {
         self.histories.entry(group).or_default()
+    }
+
+    pub fn lost_time(&self, group: GroupId) -> Option<RangeInclusive<Time>> {
+        self.histories.get(&group)?.lost_time.clone()
+    }
+
+    pub fn on_sealed(&mut self, group: GroupId, commit: u64, now: Time) {
+        let history = self.history(group);
+        if let Some((_, &(.., since))) = history.committed.range(commit + 1..).next() {
+            widen(&mut history.lost_time, since..=now);
+        }
+    }
+
+    /// Drops the votes and acknowledgements that backups have made the group's hosts forget.
+    pub fn forget_votes(&mut self, group: GroupId) {
+        let history = self.history(group);
+        (history.leaders, history.votes, history.acknowledged) = Default::default();
     }
 
     pub fn on_sent(
@@ -73,6 +93,7 @@ impl Raft {
         machine: usize,
         replica: &ActiveReplica,
         checked: &mut Checked,
+        now: Time,
     ) -> Verdict {
         let (host, ActiveReplica { group, leads, log, .. }) = (node(machine), *replica);
         let known_commit = checked.0.insert(group, log.hard_state.commit);
@@ -81,13 +102,10 @@ impl Raft {
         }
         let has_twin = self.twins.contains(&host);
         let history = self.history(group);
-        if known_commit.is_none() && !has_twin {
-            history.check_memory(host, log)?;
-        }
-        if leads {
-            history.check_leader(host, log)?;
-        }
-        history.check_commits(host, log, known_commit.unwrap_or(0))
+        let is_back = known_commit.is_none() && !has_twin;
+        let memory = if is_back { history.check_memory(host, log) } else { Ok(()) };
+        let leader = if leads { history.check_leader(host, log, now) } else { Ok(()) };
+        memory.and(leader).and(history.check_commits(host, log, known_commit.unwrap_or(0), now))
     }
 }
 
@@ -99,29 +117,44 @@ impl History {
         })
     }
 
-    fn check_leader(&mut self, host: NodeId, log: &Log) -> Verdict {
+    fn check_leader(&mut self, host: NodeId, log: &Log, now: Time) -> Verdict {
         let term = log.hard_state.term;
         if let Some(other) = self.leaders.insert(term, host) {
             let both = || format!("nodes {other} and {host} both led in term {term}");
             return require("raft", other == host, both);
         }
+        let earlier = self.committed.values().rev().filter(|(_, known_in, _)| *known_in < term);
+        let lacking = earlier.take_while(|it| !holds(log, &it.0)).last().map(|it| it.0.at);
+        lacking.into_iter().for_each(|at| self.lose_from(at.index, now));
         self.on_vote(host, term, host)?;
-        let mut earlier = self.committed.values().rev().filter(|(_, known_in)| *known_in < term);
-        let Some((newest, _)) = earlier.next() else { return Ok(()) };
-        require("raft", holds(log, newest), || {
-            format!("node {host} leads in term {term} without the committed {:?}", newest.at)
+        require("raft", lacking.is_none(), || {
+            format!("node {host} leads in term {term} without the committed {lacking:?}")
         })
     }
 
-    fn check_commits(&mut self, host: NodeId, log: &Log, after: u64) -> Verdict {
+    fn check_commits(&mut self, host: NodeId, log: &Log, after: u64, now: Time) -> Verdict {
         let indexes = after.max(log.base().index) + 1..=log.hard_state.commit;
-        indexes.filter_map(|index| log.get(index)).try_for_each(|entry| {
-            let first = || (entry.clone(), log.hard_state.term);
-            let (first, _) = self.committed.entry(entry.at.index).or_insert_with(first);
-            require("raft", first == entry, || {
-                format!("node {host} committed {:?} in place of {:?}", entry.at, first.at)
-            })
-        })
+        let mut verdict = Ok(());
+        for entry in indexes.filter_map(|index| log.get(index)) {
+            if let Some((first, ..)) =
+                self.committed.get(&entry.at.index).filter(|it| it.0 != *entry)
+            {
+                verdict = require("raft", false, || {
+                    format!("node {host} committed {:?} in place of {:?}", entry.at, first.at)
+                });
+                self.lose_from(entry.at.index, now);
+            }
+            let first = || (entry.clone(), log.hard_state.term, now);
+            self.committed.entry(entry.at.index).or_insert_with(first);
+        }
+        verdict
+    }
+
+    /// Notes that the group goes on without these committed entries. That ends the run, unless backups explain it.
+    fn lose_from(&mut self, index: u64, now: Time) {
+        if let Some((_, (.., since))) = self.committed.split_off(&index).pop_first() {
+            widen(&mut self.lost_time, since..=now);
+        }
     }
 
     /// Checks that a replica that has just begun to take part, after a start, has forgotten
@@ -147,8 +180,8 @@ impl History {
         }
         let Some(acknowledged) = self.acknowledged.get(&host) else { return Ok(()) };
         let newest = self.committed.range(..=acknowledged.index).next_back();
-        match newest.filter(|(_, (entry, _))| entry.at.term == acknowledged.term) {
-            Some((_, (entry, _))) => require("P19", holds(log, entry), || {
+        match newest.filter(|(_, (entry, ..))| entry.at.term == acknowledged.term) {
+            Some((_, (entry, ..))) => require("P19", holds(log, entry), || {
                 format!("node {host} acknowledged {:?}, and is back without it", entry.at)
             }),
             None => Ok(()),

@@ -38,7 +38,7 @@ impl Oracle {
         let revoked_at = orders
             .revoked_at(seat, to.generation)
             .min(orders.revoked_at(signal.from, sent.from.generation));
-        let is_in_time = sent.at < revoked_at || self.may_have_forgotten(to.room);
+        let is_in_time = sent.at < revoked_at || self.may_have_lost_order(to.room, revoked_at);
         self.expect("signal", is_right, || format!("{to:?} was not due {signal:?}"));
         self.expect("revocation", is_in_time, || {
             format!("{signal:?} to {to:?} used a revoked pass")

@@ -22,7 +22,7 @@ pub struct Vouch {
 }
 
 /// A snapshot that a client received.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Served {
     pub turn: TurnNumber,
     pub digest: Digest,
@@ -96,14 +96,16 @@ pub fn check(model: &MatchModel, tally: &mut Tally) -> Verdict {
         let mut hashes = vouches(model, turn, digest).map(|it| it.claim.hash);
         let forged_hash = hashes.find(|&hash| model.hash(turn) != Some(hash));
         // A seat that vouches for a forgery and reports another hash also speaks against it. If it does
-        // so only once the snapshot has arrived, that must be withdrawn, which the client's check sees to.
+        // so only once the snapshot is on its way, that must be withdrawn, which the client's check sees to.
         let against = heard.filter(|report| {
             let recants = forged_hash.is_some_and(|hash| hash != report.hash);
-            !backers.contains(report.seat) || recants && report.sent_at <= served.received_at
+            let had_arrived = report.sent_at <= served.asked_at
+                || model.heard_by(report).is_some_and(|by| model.closed(by) <= served.received_at);
+            !backers.contains(report.seat) || recants && had_arrived
         });
         let rivals: SeatSet = against.map(|report| report.seat).collect();
         let rivals = rivals | (model.electorates[&turn] - backers);
-        let what = || format!("the snapshot of turn {turn} was served against {rivals:?}");
+        let what = || format!("{served:?} was served against {rivals:?}");
         require("P16", rivals.len() < backers.len(), what)?;
         tally.add("forgeries served before they were disputed", forged_hash.is_some().into());
     }

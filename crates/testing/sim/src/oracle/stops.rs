@@ -4,8 +4,9 @@ use super::{Oracle, require};
 use crate::scenario::FaultMode;
 use crate::tally;
 use ironfield_core_host::inspect::{ActiveReplica, Incarnation};
-use ironfield_protocol::{CutOff, CutOffReason, GroupId, MatchId};
+use ironfield_protocol::{CutOff, CutOffReason, GroupId, MatchId, Time};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 /// What has happened that may stop a group.
 #[derive(Default)]
@@ -21,6 +22,12 @@ pub struct Causes {
     pub offered_by_a_replica: BTreeSet<MatchId>,
     /// The groups that have gone on from backups which no host could tell from current disks.
     pub rolled_back: BTreeSet<GroupId>,
+    /// Those of them that have done so since the cell was last whole.
+    pub on_old_disks: BTreeSet<GroupId>,
+    /// The groups of which a host has said that data is lost.
+    pub reported_lost: BTreeSet<GroupId>,
+    /// From the first fault that could harm a disk to the last.
+    pub disks_harmed: Option<RangeInclusive<Time>>,
 }
 
 impl Causes {
@@ -59,12 +66,6 @@ impl Oracle {
 
     pub fn is_given_up(&self, room: usize) -> bool {
         self.models[room].id.is_some_and(|id| self.causes.given_up.contains(&id.group()))
-    }
-
-    /// Whether a key group has been given up or rolled back, so that a retry may make a second match.
-    pub fn may_have_forgotten_keys(&self) -> bool {
-        let Causes { given_up, rolled_back, .. } = &self.causes;
-        given_up.union(rolled_back).any(|group| self.raft.key_groups.contains(group))
     }
 
     /// Checks the reason that a status gives. After a true power cut there is none.
