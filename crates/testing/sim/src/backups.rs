@@ -160,8 +160,6 @@ impl Sim<'_> {
             {
                 tracing::warn!("group {group} has been rolled back");
                 self.world.oracle.dismiss_violation();
-                self.world.oracle.causes.rolled_back.insert(group);
-                self.world.oracle.causes.on_old_disks.insert(group);
                 self.world.oracle.tally.add(tally::GROUPS_ROLLED_BACK, 1);
             }
             Some(Suspicion::Turn(room, turn)) if self.is_beyond_the_model(room, turn) => {

@@ -6,7 +6,8 @@ use crate::census::Census;
 use crate::disk::Files;
 use crate::event_queue::ms;
 use crate::fault::{Fault, Planned, Target, Undo};
-use crate::machine::node;
+use crate::losses::Harm;
+use crate::machine::{Machine, node};
 use crate::net::MachineState;
 use crate::scenario::{Scenario, pick};
 use crate::sim::Sim;
@@ -34,6 +35,10 @@ impl Departures {
     /// Notes a host's start, and returns whether it is on a disk from before its removal.
     pub fn on_start(&mut self, at: usize, is_blank: bool) -> bool {
         self.on_old_disks.retain(|&other, _| other != at || !is_blank);
+        self.is_on_old_disk(at)
+    }
+
+    pub fn is_on_old_disk(&self, at: usize) -> bool {
         self.on_old_disks.get(&at) == Some(&true)
     }
 }
@@ -67,6 +72,22 @@ impl Sim<'_> {
             departures.wanted.insert(at, stays_away);
             self.world.operator.to_take_back.retain(|&other| other != at);
         }
+    }
+
+    /// Forgets the removals that faults have taken from every disk, since nobody can tell their hosts.
+    pub fn note_erased_removals(&mut self) {
+        let hosts = &self.machines[..self.world.scenario.hosts];
+        let removal = |of: usize, on: &Machine| {
+            DiskState::from(on.disk.read_log()).register.departures.removal(node(of))
+        };
+        self.world.operator.departures.on_old_disks.retain(|&at, _| {
+            let known = || removal(at, &hosts[at]).map(|it| it.version);
+            self.world.scenario.harm < Harm::Anything
+                || hosts
+                    .iter()
+                    .filter(|it| !it.is_lost())
+                    .any(|it| removal(at, it).is_some_and(|it| it.last_proven > known()))
+        });
     }
 
     /// Takes the next step for each host that leaves or has left. Once the faults are over, all are to come back.
@@ -135,7 +156,11 @@ impl Sim<'_> {
         } else if case.obstacle().is_none() {
             let (call, is_dead) = (case.call(format), !case.cores.contains_key(&host));
             let census = Census::take(&self.machines[..self.world.scenario.hosts]);
-            let is_proven = !case.has_nothing_to_lose();
+            // Answers prove nothing about the backups that several disks have been given since.
+            let harmed = self.world.oracle.causes.disks_harmed.as_ref().map(|it| *it.end());
+            let are_outdated = self.world.scenario.harm == Harm::Anything
+                && harmed >= self.world.operator.last_asked_at();
+            let is_proven = !case.has_nothing_to_lose() && !are_outdated;
             let needing = census.group_that_needs(at).filter(|_| is_proven);
             let is_blank =
                 DiskState::from(self.machines[at].disk.read_log()).register.key_group.is_none();

@@ -140,6 +140,7 @@ impl Sim<'_> {
         let now = self.world.events.now;
         widen(&mut self.world.oracle.causes.disks_harmed, now..=now);
         self.world.oracle.causes.given_up.clone().into_iter().for_each(|it| self.note_given_up(it));
+        self.note_erased_removals();
     }
 
     fn note_given_up(&mut self, group: GroupId) {

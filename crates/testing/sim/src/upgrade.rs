@@ -35,6 +35,8 @@ pub struct Builds {
     has_heard: [[bool; MACHINES_MAX]; MACHINES_MAX],
     /// The hosts whose loss has been accepted, which hold no format back.
     pub written_off: BTreeSet<usize>,
+    /// The host at which `init` has founded a new cell, until it restarts.
+    pub founder: Option<usize>,
 }
 
 impl Builds {
@@ -51,6 +53,7 @@ impl Builds {
             restored: adopted,
             has_heard: Default::default(),
             written_off: BTreeSet::new(),
+            founder: None,
         }
     }
 
@@ -59,6 +62,7 @@ impl Builds {
     }
 
     pub fn on_start(&mut self, machine: usize) {
+        self.founder.take_if(|it| *it == machine);
         self.running[machine] = self.installed[machine];
         self.ever_run[machine] = self.ever_run[machine].max(self.running[machine]);
     }
@@ -105,10 +109,13 @@ impl Builds {
         self.adopted[machine] = self.adopted[machine].max(format);
     }
 
-    /// Checks that a format is first used only once all those hosts have adopted it.
+    /// Checks that a format is first used only once all those hosts have adopted it. A cell that `init` founds has
+    /// nothing to roll back to, so there they need only have run it.
     pub fn on_used(&mut self, machine: usize, format: Format, oracle: &mut Oracle) {
         if format > self.in_use {
-            let is_due = self.have_all_reached(machine, &self.adopted, format);
+            let reached =
+                if self.founder == Some(machine) { &self.ever_run } else { &self.adopted };
+            let is_due = self.have_all_reached(machine, reached, format);
             oracle.expect("formats", is_due, || format!("format {format} was used too soon"));
             oracle.tally.add(tally::FORMATS_ACTIVATED, (format > self.first).into());
             self.in_use = format;

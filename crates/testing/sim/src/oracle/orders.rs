@@ -2,7 +2,7 @@
 //! holds, a result says what the seats said, and nobody comes back once the last player has left.
 
 use super::announcements::Announcements;
-use super::{Oracle, Verdict, require};
+use super::{BACKUP_REVIVES_A_PASS, Oracle, Verdict, require};
 use crate::official::OfficialStep;
 use ironfield_core_host::{Announcement, Order};
 use ironfield_protocol::api::{MatchStatus, PauseCause};
@@ -23,6 +23,8 @@ pub struct Orders {
     pub held_at: Option<TurnNumber>,
     /// How many orders to pause or resume the last answer showed.
     pub pause_orders: u32,
+    /// When the last of those was answered.
+    pause_ordered_at: Option<Time>,
     pub is_decided: bool,
     /// The seats that are in play, and those that have been, according to the turns.
     pub playing: SeatSet,
@@ -125,6 +127,16 @@ impl Orders {
 }
 
 impl Oracle {
+    /// The known issue in place of `promise`, if backups have lost the last order to pause or resume.
+    pub fn promise_of_pauses(&self, room: usize, promise: &'static str) -> &'static str {
+        let at = self.models[room].orders.pause_ordered_at.filter(|_| self.is_rolled_back(room));
+        if at.is_some_and(|at| self.may_have_lost_order(room, at)) {
+            BACKUP_REVIVES_A_PASS
+        } else {
+            promise
+        }
+    }
+
     pub fn on_order_answered(&mut self, room: usize, step: OfficialStep, status: &MatchStatus) {
         let (orders, paused_by) = (&mut self.models[room].orders, status.room.paused_by);
         let is_held = paused_by == Some(PauseCause::Official);
@@ -138,9 +150,14 @@ impl Oracle {
             }
             _ => {}
         }
+        if matches!(step, OfficialStep::Pause | OfficialStep::Resume) {
+            orders.pause_ordered_at = Some(self.now);
+        }
         orders.pause_orders = status.room.pause_orders;
         let is_right = is_held == orders.held_at.is_some();
-        self.expect("pause", is_right, || format!("after {step:?} it is paused by {paused_by:?}"));
+        self.expect(self.promise_of_pauses(room, "pause"), is_right, || {
+            format!("after {step:?} it is paused by {paused_by:?}")
+        });
         self.tally.add("orders obeyed", 1);
         self.on_status(room, status, self.now);
     }
