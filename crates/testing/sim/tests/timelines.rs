@@ -72,3 +72,29 @@ fn a_leader_that_waits_for_its_segments_shows_no_stall_for_the_turns_that_were_r
     assert_eq!(tally.get("stalls put down to an edge"), 0);
     assert_eq!(tally.get("stalls put down to a player"), 0);
 }
+
+/// Gives each of four machines with an edge this fault, in a run of its own, while every player's line is sound.
+fn with_sound_players(kind: Fault) -> Tally {
+    sweep(3, 4, |cell, step| {
+        (cell.edges, cell.matches) = (vec![0, 1, 2, 3], vec![duel(30); 3]);
+        cell.faults = vec![fault(15_000, kind, Target::Machine(step as usize), 1500)];
+        (cell.seed, cell.heal_at) = (8 + step, ms(28_000));
+    })
+}
+
+#[test]
+fn a_connection_that_its_edge_closed_is_not_put_down_to_the_player() {
+    for kind in [Fault::Drain, Fault::Kill] {
+        let tally = with_sound_players(kind);
+        assert_eq!(tally.get("stalls put down to a player"), 0, "{kind:?}");
+        assert!(tally.get("stalls put down to an edge") > 0, "{kind:?}");
+    }
+}
+
+/// A known bug: see `journal/bugs/a-timeline-blamed-sound-players.md`.
+#[test]
+#[should_panic(expected = "a sound player is blamed")]
+fn a_stall_at_an_edge_that_hears_nothing_is_not_put_down_to_the_player() {
+    let blamed = with_sound_players(Fault::Deafen).get("stalls put down to a player");
+    assert!(blamed == 0, "a sound player is blamed");
+}

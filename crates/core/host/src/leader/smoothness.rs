@@ -15,6 +15,7 @@ use ironfield_protocol::line::Sample;
 use ironfield_protocol::smoothness::is_stall;
 use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{Seat, frame};
+use std::time::Duration;
 
 /// A client's word on how long ago its stall ended is believed up to this.
 const REPORTED_WITHIN_MS: u32 = 10_000;
@@ -136,9 +137,13 @@ impl Leading<'_> {
             earlier(self.cx.unix_ms_at(self.cx.now), stall.ago_ms.min(REPORTED_WITHIN_MS));
         let wait = Wait { from_ms: earlier(until_ms, stall.wait_ms), until_ms, turn: stall.turn };
         let near = EDGE_LOST_WITHIN_S * u32::from(hosted.room.spec().turn_hz);
-        let lost_at = led.subscribers.places[seat].edge_lost_at;
+        let is_near = |turn| stall.turn.abs_diff(turn) <= near;
+        let place = &led.subscribers.places[seat];
+        // A line that has brought a new connection and the turn in time is sound, so the old edge closed on it.
+        let was_sent_away = is_near(place.came_at)
+            && !is_stall(Duration::from_millis(stall.wait_ms.into()), led.period, false);
         let is_edge_at_fault =
-            left_late || lost_at.is_some_and(|turn| turn.abs_diff(stall.turn) <= near);
+            left_late || was_sent_away || place.edge_lost_at.is_some_and(is_near);
         let was_blocked =
             self.leader.blocked_at.is_some_and(|at| self.cx.unix_ms_at(at) >= wait.from_ms);
         let stall =
