@@ -93,6 +93,26 @@ reach a turn in time. Hit players' late commands were 0.6% of all commands even 
 That is 4 s of processor time on each side, with six to nine cores to spare, or 450 to 650 ms. So 0.9 to 1.1 s is the floor on this machine.
 Going lower needs resumption without a key exchange, which gives up forward secrecy, or a handshake before the edge counts as dead, which [has caused storms](pushed-turns.md). We built neither.
 
+## Whose lateness breaks P10
+
+Both bursts had broken P10 while the bots lagged by up to 848 ms. So we added a probe where the leader sends a turn, followed every recorded match and one other in 64, and split each breach of the checker's rule
+into closing, saving, the path to the edge, the edge's queue and the rest. These are unshortened runs of fb7b4e0f on one quiet machine, with about 1,500 traced players each. The probes cost some time themselves.
+
+| Row | Waited, s | Violations | Bots late at most | Traced breaches that arose mostly before the edge | In its queue | After it |
+|---|---|---|---|---|---|---|
+| `burst-tls` | 2.1 | **82:** P10, P12 | 210 | 0 | 478 | 368, of which 366 as the crowd left |
+| `burst-tls` | 9.7 | **103:** P10, P12 | 170 | 0 | 465 | 274, of which 239 |
+| `burst-udp` | 4.2 | None | 867 | 0 | 0 | 74, all |
+
+**The lateness is the servers', so the checker stays as it is.** The bots' own breaches came as the crowd left, 2 s after the measured time, and none was of a recorded bot. One other cluster, with 32 recorded breaches,
+had its worst after the queue. Its bot thread was idle for over a quarter of that time, so we suspect a write that the edge had queued apart, which the probes do not see.
+
+**An edge thread was waiting for a core.** Around the worst breach of each other cluster but one, it ran for 100 to 220 ms and was runnable for another 90 to 305, with no single task over 22 ms. Each of those turns had also been held for a pair.
+No lock, disk or leader stalled. It happened 28 s before the fault, as the measured time began, as much as just after it.
+
+We changed nothing: [priority](bugs/bursts-over-tls-break-promises-about-time.md) only moves the shortage. One lead is left. Most of those threads spent more time on single writes of turns than on whole rooms', even before the fault.
+Those go to active standbys, or to connections that are not settled. If clients take pairs for a bad path and hedge, an overload feeds itself.
+
 ## Two other kinds of late turn
 
 **80,000 connections.** The bots were late, and not the servers. With 24 cores the bots had seven, ran 960 ms late at p99, and the run had 67 breaches and a command p99 of 364 ms. With 32, and the same twelve
