@@ -3,6 +3,7 @@
 //! The operator here does what the API's background task does, and decides by the same [`RemovalCase`].
 
 use crate::census::Census;
+use crate::churn::FOREIGN_FILES;
 use crate::disk::Files;
 use crate::event_queue::ms;
 use crate::fault::{Fault, Planned, Target, Undo};
@@ -161,7 +162,9 @@ impl Sim<'_> {
             let are_outdated = self.world.scenario.harm == Harm::Anything
                 && harmed >= self.world.operator.last_asked_at();
             let is_proven = !case.has_nothing_to_lose() && !are_outdated;
-            let needing = census.group_that_needs(at).filter(|_| is_proven);
+            let disk = &self.machines[at].disk;
+            let is_foreign = disk.has_moved() && disk.files.founding == FOREIGN_FILES.founding;
+            let needing = census.group_that_needs(at).filter(|_| is_proven && !is_foreign);
             let is_blank =
                 DiskState::from(self.machines[at].disk.read_log()).register.key_group.is_none();
             let on_old_disks = &mut self.world.operator.departures.on_old_disks;
