@@ -10,6 +10,7 @@ use crate::cell::STATUS_EVERY;
 use crate::cell::register::{KeyGroup, Register};
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
+use crate::storage::doubt::Loss;
 use crate::wire::PeerMessage;
 use ironfield_protocol::{FoundingId, GroupId, NodeId};
 use rustc_hash::FxBuildHasher;
@@ -64,11 +65,16 @@ impl Host {
 
     /// A blank disk counts only in a cell that has been founded. After an accepted loss a host that
     /// nobody knows to have run is taken for a new one, unless all who would know have lost the register.
+    /// So is the successor of a host that was shown to hold nothing when it was removed.
     pub(super) fn may_have_erased_the_key_group(&self) -> bool {
-        let Register { founding, decisions, key_group, .. } = &self.cx.cell.register;
+        let Register { founding, decisions, key_group, departures, .. } = &self.cx.cell.register;
+        let removal = departures.removal(self.cx.me());
+        let is_successor =
+            removal.is_some_and(|it| it.is_reused && it.last_proven == Some(it.version));
         self.cx.wal.doubt().is_some_and(|doubt| {
             let has_run = doubt.since.contains(&self.cx.wal.notes.owned_up());
-            let is_new = !has_run && decisions.is_any_host_lost() && key_group.is_some();
+            let is_new = !has_run && decisions.is_any_host_lost() && key_group.is_some()
+                || is_successor && doubt.loss == Loss::Unconfirmed;
             doubt.is_damage || founding.is_some() && !is_new
         })
     }
