@@ -1127,6 +1127,21 @@ fn a_pass_that_was_revoked_after_the_backups_stays_dead() {
     assert!(story.status().held, "a revoked pass was heard");
 }
 
+/// The same known issue. No turn had followed the order.
+#[test]
+#[should_panic(expected = "it is paused again")]
+fn a_match_that_was_resumed_after_the_backups_is_not_paused_again() {
+    let mut story = Story::playing();
+    story.call(Call::Officiate(story.id, pause())).unwrap();
+    let backups = story.cell.disks.clone();
+    story.call(Call::Officiate(story.id, Order::Resume { after: 1 })).unwrap();
+    let end = story.restore(backups);
+    (0..3).for_each(|seat| story.claim(seat, Some(end)));
+    story.cell.run_ms(1000);
+    let status = story.status();
+    assert!(status.held || status.room.paused_by.is_none(), "it is paused again");
+}
+
 /// The old pass is dead, so without the answer nobody could take the seat.
 #[test]
 fn a_held_room_answers_the_retry_of_a_reissue_that_it_has_saved() {

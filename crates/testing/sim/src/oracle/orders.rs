@@ -127,6 +127,11 @@ impl Orders {
 }
 
 impl Oracle {
+    pub(super) fn have_backups_lost_a_revocation(&self, room: usize) -> bool {
+        let mut answered = self.models[room].orders.revoked_at.values();
+        self.is_rolled_back(room) && answered.any(|&at| self.may_have_lost_order(room, at))
+    }
+
     /// The known issue in place of `promise`, if backups have lost the last order to pause or resume.
     pub fn promise_of_pauses(&self, room: usize, promise: &'static str) -> &'static str {
         let at = self.models[room].orders.pause_ordered_at.filter(|_| self.is_rolled_back(room));
