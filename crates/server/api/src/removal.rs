@@ -111,6 +111,9 @@ impl Inquiry {
                     listed(&hosts)
                 ));
             }
+            Some(Obstacle::TooFewWouldStay) => {
+                return Some("fewer than three hosts would stay; add one, or take back one that is being decommissioned".into());
+            }
             Some(Obstacle::TooFew(hosts)) => {
                 return Some(format!(
                     "host(s) {} do not answer, so too few would record the removal; start them, remove \

@@ -32,6 +32,8 @@ pub enum Obstacle {
     Silent(Vec<NodeId>),
     /// Without these hosts, too few would record the removal.
     TooFew(Vec<NodeId>),
+    /// So many hosts are being decommissioned that a new group may be given this one at any moment.
+    TooFewWouldStay,
     /// It may hold a group that its other hosts have forgotten, or that was lost with them.
     Forgotten,
     /// It may have the only log of this group.
@@ -41,7 +43,18 @@ pub enum Obstacle {
 impl RemovalCase<'_> {
     pub fn obstacle(&self) -> Option<Obstacle> {
         let too_few = || (!self.have_enough_answered()).then(|| Obstacle::TooFew(self.silent()));
-        self.obstacle_of_groups().or_else(too_few)
+        let is_needed = || self.may_be_given_a_group().then_some(Obstacle::TooFewWouldStay);
+        self.obstacle_of_groups().or_else(too_few).or_else(is_needed)
+    }
+
+    /// Requests that cross can leave a cell too few hosts, and its new groups then take one that is leaving.
+    fn may_be_given_a_group(&self) -> bool {
+        !self.has_nothing_to_lose()
+            && self.cores.values().any(|core| {
+                let leaving = &core.departures.requested;
+                let staying = core.hosts.iter().filter(|it| !leaving.contains(&it.id));
+                leaving.contains(&self.host) && staying.count() < REPLICAS
+            })
     }
 
     fn obstacle_of_groups(&self) -> Option<Obstacle> {

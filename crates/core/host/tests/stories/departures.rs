@@ -225,3 +225,44 @@ fn a_host_that_has_been_removed_cannot_be_taken_back() {
     let answer = cell.call(first, Call::GiveUp { host, given_up: false });
     assert!(matches!(answer, Err(Refusal::Invalid(_))), "{answer:?}");
 }
+
+#[test]
+fn a_cell_whose_founding_a_power_cut_undid_needs_no_init_after_two_hosts_are_replaced() {
+    let (mut cell, hosts) = (Cell::default(), [1, 2, 3, 4, 5].map(NodeId));
+    cell.disks.extend(hosts.map(|host| (host, Disk::default())));
+    cell.sync_time = crate::ms(5);
+    hosts.iter().for_each(|&host| cell.start(host));
+    while !cell.has_proposal(hosts[0]) {
+        cell.run_ms(1);
+    }
+    hosts.iter().for_each(|&host| cell.start(host));
+    cell.run_ms(1000);
+    for gone in 0..2 {
+        cell.call(hosts[4], Call::Decommission(format(), hosts[gone])).unwrap();
+        cell.run_ms(1000);
+        let running = Vec::from_iter(hosts[gone..].iter().copied().rev());
+        remove(&mut cell, hosts[gone], &running).unwrap();
+    }
+    assert!(hosts[2..].iter().all(|&host| cell.overview(host).groups.is_empty()));
+    start_blank(&mut cell, &hosts[..2]);
+    cell.run_ms(15_000);
+    assert!(hosts.iter().all(|&host| cell.overview(host).ready), "it still has no key group");
+}
+
+/// Hosts that do not hear each other each take one request too many. A new group then needs a host that is leaving.
+#[test]
+fn no_host_is_removed_while_it_may_be_given_a_new_group() {
+    let (mut cell, hosts) = (settled(4), [1, 2, 3, 4].map(NodeId));
+    let idle = *hosts.iter().find(|&&it| cell.overview(it).groups.is_empty()).unwrap();
+    let others = hosts_but(&cell, &[idle]);
+    cell.cut_off.extend(hosts);
+    cell.call(others[0], Call::Decommission(format(), idle)).unwrap();
+    cell.call(others[1], Call::Decommission(format(), others[2])).unwrap();
+    cell.cut_off.clear();
+    cell.run_ms(8000);
+    let asked = [&others[..], &[idle]].concat();
+    assert_eq!(remove(&mut cell, idle, &asked), Err(Obstacle::TooFewWouldStay));
+    cell.call(others[0], Call::GiveUp { host: others[2], given_up: false }).unwrap();
+    cell.run_ms(8000);
+    assert_eq!(remove(&mut cell, idle, &asked), Ok(()));
+}
