@@ -209,6 +209,11 @@ impl Rpc for ConfirmEmpty {
                  them back, or run `ironfield admin accept-damage --untraced` in that cell",
             ));
         }
+        if !host.archive.gaps().is_empty() {
+            return Err(Error::conflict(
+                "part of the feed is missing; `ironfield admin health` in that cell says what to do",
+            ));
+        }
         let token = fastrand::u64(..);
         if is_sealed {
             host.archive.store().leave_token(token).await.map_err(archive::failed)?;

@@ -293,6 +293,8 @@ impl Archive {
             sleep(REVIEW_EVERY).await;
             let situation = self.situation(cell);
             if self.store.reach_own().is_ok() && !self.has_looked_in(&situation) {
+                // Only the other hosts know of a stream's last batch that has vanished, and they may restart next.
+                self.gather_heads(cell).await.ok();
                 match self.look_at_feed(cell).await {
                     Ok(()) => self.feed.state().looked_in = Some(situation),
                     Err(_) => sleep(RETRY_AFTER).await,

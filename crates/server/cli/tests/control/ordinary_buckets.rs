@@ -3,7 +3,7 @@
 use crate::archive::{HASTY, follow, plan_s3, result_of, start_s3};
 use crate::archive_faults::archive_a_match;
 use crate::feed_gaps::catch_up;
-use crate::lab::{Lab, until};
+use crate::lab::{Lab, text, until};
 use crate::player::play;
 use crate::seaweed::{IN_BUCKET, Seaweed};
 use ironfield_protocol::api::FeedPage;
@@ -192,6 +192,41 @@ fn the_last_batch_of_a_stream_is_missed_too() {
     assert_eq!(catch_up(&lab, String::new()), None);
     lab.run_ok(2, "admin accept-archive");
     assert!(catch_up(&lab, String::new()).is_some());
+}
+
+fn cell_without_a_last_batch() -> (Lab, Seaweed) {
+    let (lab, bucket) = cell_on_seaweed("");
+    ["a", "b", "c", "d"].into_iter().for_each(|label| _ = archive_a_match(&lab, label));
+    let number = |key: &String| key.rsplit('/').next().map(String::from);
+    bucket.delete(&bucket.keys("feed/").into_iter().max_by_key(number).unwrap());
+    (lab, bucket)
+}
+
+#[test]
+#[should_panic(expected = "the cursor passed a missing batch")]
+fn the_last_batch_of_a_stream_is_still_missed_after_a_restart_of_every_host() {
+    let (mut lab, _bucket) = cell_without_a_last_batch();
+    (1..=3).for_each(|host| lab.kill(host));
+    (1..=3).for_each(|host| lab.start(host));
+    assert_a_batch_is_missed(&lab);
+}
+
+#[test]
+fn the_last_batch_of_a_stream_is_still_missed_after_a_rolling_restart() {
+    let (mut lab, _bucket) = cell_without_a_last_batch();
+    for host in 1..=3 {
+        lab.kill(host);
+        lab.start(host);
+        (1..=3).for_each(|it| lab.await_members(it, 3));
+    }
+    assert_a_batch_is_missed(&lab);
+}
+
+fn assert_a_batch_is_missed(lab: &Lab) {
+    until("health names the batch", || {
+        assert_eq!(catch_up(lab, String::new()), None, "the cursor passed a missing batch");
+        text(&lab.run(1, "admin health")).contains("cannot find batches").then_some(())
+    });
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Retiring a cell by the runbook, and every short cut that would lose a replay or a result.
 
-use crate::archive_faults::folder;
+use crate::archive_faults::{folder, objects};
 use crate::cells::{await_cells, init, join, start_etcd};
 use crate::lab::{Lab, text, until};
 use crate::openapi::Api;
@@ -11,6 +11,7 @@ use ironfield_protocol::api::{FeedEvent, FeedPage, MatchPage, ProblemCode};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, MatchId};
 use serde_json::json;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 const LEAVING: [u32; 3] = [21, 22, 23];
@@ -318,4 +319,24 @@ fn a_cell_is_not_retired_to_an_heir_that_does_not_speak_its_format() {
     }
     close_and_stop(&mut lab);
     lab.run_ok(11, "admin retire-cell 2");
+}
+
+#[test]
+fn a_cell_is_not_closed_while_its_readers_wait_for_a_missing_batch() {
+    let (lab, _etcd) = two_cells("--archive archive");
+    // With more matches than hosts, some stream has a second batch, which names the first.
+    for key in ["a", "b", "c", "d"] {
+        let id = lab.api(21).create(key, json!({ "cell": 2 })).status.id;
+        lab.api(21).call(&format!("POST /v1/matches/{id}/end")).bytes();
+        until("it is in the feed", || feed(&lab, "cell=2").0.contains(&id).then_some(()));
+    }
+    close(&lab);
+    let is_second = |it: &PathBuf| it.starts_with("./feed/2") && it.ends_with("0/1.json");
+    let second = objects(&lab.path("archive")).into_keys().find(is_second).unwrap();
+    std::fs::remove_file(lab.path("archive").join(second.with_file_name("0.json"))).unwrap();
+    until("health names the batch", || {
+        lab.api(21).call("GET /v1/feed?cell=2");
+        text(&lab.run(21, "admin health")).contains("cannot find batches").then_some(())
+    });
+    assert_refused(&lab, "admin close-cell 2", "feed");
 }
