@@ -12,7 +12,7 @@ The ruling took a seat for empty only from its `Dropped`.
 
 ## Fix
 
-In both SDKs, a substitute also has its time if its seat lagged from before it was named until the drop. Its forerunner, who was never dropped and may only have been slow, does not forfeit.
+In both SDKs, a seat that lagged until its drop counts as empty from when it began to lag. So the substitute has its time, and the forerunner forfeits. A first version blamed nobody, and a review showed that a quitter then escaped.
 
 ## Test
 

@@ -75,3 +75,12 @@ test("a new occupancy joins again if its old backlog has outrun the room's numbe
   }
   assert.equal(client.send(payload), 1025);
 });
+
+test("an assignment whose pass named no occupancy is not taken for a new one later", (t) => {
+  const { client, newest } = scripted(t);
+  newest().open().welcome();
+  client.renew({ ...pass("A"), occupancy: 0 });
+  client.renew(pass("B"));
+  client.renew({ ...pass("C"), occupancy: 1 });
+  assert.equal(client.canSend, true);
+});

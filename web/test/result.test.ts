@@ -262,9 +262,9 @@ test("the substitute of a lagging player has its time to come, though the seat i
   const two = { occupants: [occupant(null, "substituted"), occupant(2, null)] };
   const rule = (then: number[], timeoutS?: number) =>
     ruleOn([startedWith(0, 1), lagging(1), lagging(...then), second("dropped")], two, [], timeoutS);
-  assert.deepEqual(rule([0, 1]).both, [[], []]);
+  assert.deepEqual(rule([0, 1]).both, [[true], []]);
   assert.deepEqual(rule([]).both, [[], [1]]);
-  assert.deepEqual(rule([0, 1], 1).both, [[], [1]]);
+  assert.deepEqual(rule([0, 1], 1).both, [[true], [1]]);
 });
 
 test("a removal does not excuse a player whose exit was settled", () => {

@@ -54,20 +54,14 @@ export function findAbsences(
     (substitute.fromTurn ?? 0) + spec.startTimeoutS * spec.turnHz <= turn;
   /** If the seat was already empty when `player` took it as a substitute, the one who left it so. */
   const absenteeOf = (seat: number, player: Occupant): Occupant | undefined => {
-    const [all, gone] = [result.seats[seat]!.occupants, goneAt.get(seat)];
+    const all = result.seats[seat]!.occupants;
+    const gone = goneAt.has(seat) ? (laggingFrom.get(seat) ?? goneAt.get(seat)) : undefined;
     let absentee: Occupant | undefined;
     for (let at = all.indexOf(player) - 1; all[at]?.exit === "substituted"; at--) {
       const isNoShow = all[at]!.noShow && !played.has(seat);
       if (gone === undefined ? isNoShow : gone < (all[at + 1]!.fromTurn ?? 0)) absentee = all[at];
     }
     return absentee;
-  };
-  /** Whether `player` took an empty or lagging seat as a substitute, and at `turn` has time to come. */
-  const isAwaited = (seat: number, player: Occupant, turn: number): boolean => {
-    const all = result.seats[seat]!.occupants;
-    const isSubstitute = all[all.indexOf(player) - 1]?.exit === "substituted";
-    const lagged = isSubstitute && (laggingFrom.get(seat) ?? Infinity) < (player.fromTurn ?? 0);
-    return (lagged || absenteeOf(seat, player) !== undefined) && !isDue(player, turn);
   };
   for (const { number, items } of turns) {
     for (const item of items) {
@@ -95,13 +89,15 @@ export function findAbsences(
           goneAt.get(item.seat),
         ];
         const absentee = former && absenteeOf(item.seat, former);
-        if (absentee) unrelieved.add(absentee);
-        if (former && isAwaited(item.seat, former, number)) excused.add(former);
-        laggingFrom.delete(item.seat);
+        if (former && absentee) {
+          unrelieved.add(absentee);
+          if (!isDue(former, number)) excused.add(former);
+        }
         for (const player of [absentee, former]) {
           if (player && gone !== undefined) replaced.set(player, gone);
         }
         for (const seats of [goneAt, played, left, leftBeforeStart]) seats.delete(item.seat);
+        laggingFrom.delete(item.seat);
       } else if (item.kind === "left" || item.kind === "dropped") {
         if (item.kind === "left" && playing.has(item.seat)) laggingFrom.delete(item.seat);
         if (playing.delete(item.seat)) goneAt.set(item.seat, number);
@@ -122,7 +118,7 @@ export function findAbsences(
     const occupant = occupants.at(-1);
     const absentee = occupant && absenteeOf(seat, occupant);
     if (absentee) unrelieved.add(absentee);
-    if (goneAt.has(seat) && !(occupant && isAwaited(seat, occupant, ending))) quitters.add(seat);
+    if (goneAt.has(seat) && (!absentee || isDue(occupant, ending))) quitters.add(seat);
     // Only a log that named its players has said whom an official removed.
     if (leftBeforeStart.has(seat) && player != null) quitters.add(seat);
   }

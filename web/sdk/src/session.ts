@@ -100,7 +100,7 @@ export class Session {
   /** What plays the game in a hidden page, which has no frames. */
   advance: (() => void) | null = null;
   private readonly hedge = new Hedge();
-  /** The highest `occupancy` that a pass has named. */
+  /** The highest `occupancy` that a pass has named, since the last that named none. */
   private occupancy: number | null = null;
   /** Once the seat is known to be given up, a turn after all of its inputs. */
   private departure: number | null = null;
@@ -158,7 +158,7 @@ export class Session {
 
   /** Takes a ticket and edges, and starts connecting if the session is new or has failed. */
   renew(ticket: string, edges: EdgeAddress[], occupancy: number | null): void {
-    this.occupancy ??= occupancy;
+    if (this.occupancy === null || occupancy === null) this.occupancy = occupancy;
     if (occupancy !== null && occupancy > this.occupancy!) this.beginOccupancy(occupancy);
     if (this.seat !== null && (ticket !== this.ticket || this.login === null)) {
       this.isJoining = true;

@@ -403,9 +403,9 @@ fn the_substitute_of_a_lagging_player_has_its_time_to_come_though_the_seat_is_dr
         let replay = occupied(replay(played(turns, &events, &[]), [None; 2]), &all, |_| {});
         forfeits(adjudicate(&replay, |_: &Idle| None).unwrap())
     };
-    assert_eq!(rule(8, 0b11), (vec![], false));
+    assert_eq!(rule(8, 0b11), (vec![true], false));
     assert_eq!(rule(8, 0), (vec![], true), "it came, and went");
-    assert_eq!(rule(700, 0b11), (vec![], true), "it has had its time to come");
+    assert_eq!(rule(700, 0b11), (vec![true], true), "it has had its time to come");
 }
 
 #[test]

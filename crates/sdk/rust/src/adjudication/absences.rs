@@ -65,12 +65,10 @@ impl Absences {
                     }
                     Event::Assigned { seat, .. } => {
                         let gone = gone_at.remove(&seat).map(|(gone, _)| gone);
-                        let lagged = lagging_from.remove(&seat);
+                        let empty_from = gone.and(lagging_from.remove(&seat)).or(gone);
                         if let Some(at) = former_occupant(result, seat, now.saturating_sub(1)) {
-                            let absentee = absentee(result, (seat, at), gone, played);
-                            let was_away =
-                                absentee.is_some() || came_since(result, (seat, at), lagged);
-                            if was_away && !is_due(result, (seat, at), grace, now) {
+                            let absentee = absentee(result, (seat, at), empty_from, played);
+                            if absentee.is_some() && !is_due(result, (seat, at), grace, now) {
                                 found.excused.insert((seat, at));
                             }
                             found.unrelieved.extend(absentee);
@@ -104,11 +102,10 @@ impl Absences {
         for (seat, said) in (0..=u8::MAX).map(Seat).zip(&result.seats) {
             let gone = gone_at.get(&seat).map(|&(gone, _)| gone);
             let player = (seat, said.occupants.len().saturating_sub(1));
-            let absentee = absentee(result, player, gone, played);
+            let empty_from = gone.and(lagging_from.remove(&seat)).or(gone);
+            let absentee = absentee(result, player, empty_from, played);
             found.unrelieved.extend(absentee);
-            let lagged = lagging_from.remove(&seat);
-            let was_away = absentee.is_some() || came_since(result, player, lagged);
-            let is_own = !was_away || is_due(result, player, grace, ending);
+            let is_own = absentee.is_none() || is_due(result, player, grace, ending);
             // Only a log that named its players has said whom an official removed.
             if gone.is_some() && is_own || left_before_start.contains(seat) && said.player.is_some()
             {
@@ -134,13 +131,6 @@ fn absentee(
         None => all[at].no_show && !played.contains(seat),
     };
     forerunners.filter(was_absent).last().map(|at| (seat, at))
-}
-
-/// Whether this player took the seat as a substitute after `turn`.
-fn came_since(result: &MatchResult, (seat, at): Player, turn: Option<TurnNumber>) -> bool {
-    let all = &result.seats[seat.index()].occupants;
-    let is_substitute = at > 0 && all[at - 1].exit == Some(Exit::Substituted);
-    is_substitute && turn.is_some() && turn < all[at].from_turn
 }
 
 /// Whether a substitute has had its `grace` by `turn`.

@@ -119,7 +119,7 @@ pub struct Session {
     head: TurnNumber,
     state: SessionState,
     position: Position,
-    /// The highest `occupancy` that a pass has named.
+    /// The highest `occupancy` that a pass has named, since the last that named none.
     occupancy: Option<u32>,
     /// Once the seat is known to be given up, a turn after all of its inputs.
     departure: Option<TurnNumber>,
@@ -414,7 +414,7 @@ impl Session {
         if self.occupancy.is_some() && pass.occupancy > self.occupancy {
             self.end_occupancy();
         }
-        self.occupancy = self.occupancy.max(pass.occupancy);
+        self.occupancy = pass.occupancy.and(self.occupancy.max(pass.occupancy));
         if self.seat.is_some() && (pass.ticket != self.ticket || self.route.login.is_none()) {
             self.is_joining = true;
             self.has_joined &= self.state != SessionState::Failed;

@@ -106,6 +106,19 @@ fn inputs_and_goodbyes_go_again_under_a_new_pass_only_in_the_same_occupancy() {
 }
 
 #[test]
+fn an_assignment_whose_pass_named_no_occupancy_is_not_taken_for_a_new_one_later() {
+    let mut rig = Rig::playing(1);
+    let seq = rig.send(b"a");
+    for (ticket, occupancy) in [("a", Some(0)), ("b", None), ("c", Some(1))] {
+        let pass = Pass { ticket: ticket.into(), occupancy, ..pass(Some(SEAT)) };
+        rig.session.renew(rig.now, pass).unwrap();
+    }
+    rig.hang_up(0);
+    welcome(&mut rig);
+    assert_eq!(rig.conns[rig.newest()].input_seqs(), [seq]);
+}
+
+#[test]
 fn a_game_that_has_failed_for_any_reason_is_renewed_with_a_new_login() {
     let mut rig = Rig::playing(1);
     while !rig.session.is_over() {
