@@ -98,4 +98,5 @@ async def accept_lost_folder(cluster, wiped):
     for passes, said in await gather(*map(cluster.health, HOSTS)):
         expect("a folder that may have had last copies is missed", not passes and words in said, said)
     await cluster.order(wiped, "accept-archive")
-    expect("health passes after the runbook's order", await cluster.healthy(), "former holders boot first")
+    expect("health passes after the runbook's order", await cluster.healthy(after_two_losses=True),
+           "former holders boot first")

@@ -140,15 +140,18 @@ class Cluster:
         run = await self.admin(host, *words)
         expect("an order that health asks for is taken", run.returncode == 0, f"{words}: {run.stderr}")
 
-    async def healthy(self):
-        """Returns the moment that `admin health` passes, as an operator's script would. It waits 90 s at most."""
+    async def healthy(self, after_two_losses=False):
+        """Returns the moment that `admin health` passes, as an operator's script would. It waits 90 s at most.
+
+        Only after two disks were lost together may that take `accept-damage --untraced`.
+        """
         deadline = now() + 90_000
         while now() < deadline:
             host = next(self.rota)
             passes, said = await self.health(host)
             if passes:
                 return True
-            if re.findall(r" \[(\w+)\]$", said, re.MULTILINE) == ["GroupsUntraced"]:
+            if after_two_losses and re.findall(r" \[(\w+)\]$", said, re.MULTILINE) == ["GroupsUntraced"]:
                 await self.admin(host, "accept-damage", "--untraced")
             await asyncio.sleep(0.05)
         return False

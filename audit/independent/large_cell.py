@@ -72,7 +72,8 @@ async def two_hosts_lost(faults, keeps_its_disk):
         await sleep(3)
         for host in lost:
             await cluster.insist("DELETE", f"/v1/nodes/{host}/give-up")
-    expect("health passes again by itself", await cluster.healthy(), "two hosts accepted as lost")
+    expect("health passes after the runbook's order", await cluster.healthy(after_two_losses=True),
+           "two hosts accepted as lost")
     await stakes.play_again()
 
 

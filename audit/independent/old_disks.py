@@ -152,7 +152,8 @@ async def two_old_disks(faults):
             cluster.start(a)
             await expect_a_stop(cluster, a)
         await stakes.seal(a, takes_keys=not roomless.isdisjoint(STANDS_STILL.findall((await cluster.health(a))[1])))
-    expect("health passes after the runbook's order", await cluster.healthy(), "two old disks at once")
+    expect("health passes after the runbook's order", await cluster.healthy(after_two_losses=True),
+           "two old disks at once")
     await stakes.play_again()
 
 
