@@ -167,6 +167,16 @@ fn an_outnumbered_game_is_told_though_a_silent_seat_keeps_the_flag_undecided() {
     assert!(!rig.notices.contains(&Notice::Resyncing));
 }
 
+#[test]
+fn a_game_is_told_of_a_tie_that_a_silent_seat_never_breaks() {
+    let mut rig = Rig::playing(5);
+    let (turn, other, own) = go_wrong(&mut rig);
+    rig.turn(0, &[], &[flag(turn, &[other, own])]);
+    (0..30).for_each(|_| rig.turn(0, &[], &[]));
+    assert!(rig.notices.contains(&Notice::OutOfSync { turn }));
+    assert!(!rig.notices.contains(&Notice::Resyncing));
+}
+
 /// Has one quick liar tie with the game, and a third seat back it this many turns later.
 fn is_alarmed_by_a_tie(backed_after: u32) -> bool {
     let mut rig = Rig::playing(5);
