@@ -18,3 +18,8 @@ While fewer than three would stay, no leaving host is removed unless its loss ha
 ## Test
 
 `no_host_is_removed_while_it_may_be_given_a_new_group`, which failed first.
+
+## A sibling
+
+In seed 941058 of `plain,departures` a host said that it held nothing while its proposal for the key group was still unheard. It took that group up, and was then removed.
+A proposal now counts as a group. `a_host_that_has_proposed_the_key_group_is_not_removed` failed first.

@@ -140,7 +140,8 @@ impl Host {
             groups_recovering: stats.groups_recovering as u32,
             groups_leaderless,
             partners_given_up: self.partners_given_up(),
-            holds_nothing: self.replicas.iter().next().is_none(),
+            holds_nothing: self.replicas.iter().next().is_none()
+                && self.cx.wal.notes.proposal().is_none(),
             tombstones: self.cx.cell.tombstones().digest(),
             awaits_a_group: self.awaits_a_group(),
             founding_vote: self.founding_vote(),

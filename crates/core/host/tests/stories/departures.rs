@@ -266,3 +266,20 @@ fn no_host_is_removed_while_it_may_be_given_a_new_group() {
     cell.run_ms(8000);
     assert_eq!(remove(&mut cell, idle, &asked), Ok(()));
 }
+
+/// It takes up the key group as soon as another host has heard the proposal.
+#[test]
+fn a_host_that_has_proposed_the_key_group_is_not_removed() {
+    let (mut cell, hosts, founder) = (Cell::default(), [5, 4, 3, 2, 1].map(NodeId), NodeId(1));
+    cell.disks.extend(hosts.map(|host| (host, Disk::default())));
+    cell.loses_notices = true;
+    hosts.iter().for_each(|&host| cell.start(host));
+    cell.run_ms(1000);
+    hosts.iter().for_each(|&it| _ = cell.call(it, Call::Decommission(format(), founder)).unwrap());
+    cell.run_ms(2000);
+    assert!(cell.has_proposal(founder) && cell.overview(founder).groups.is_empty());
+    assert_eq!(remove(&mut cell, founder, &hosts), Err(Obstacle::Groups(1)));
+    cell.loses_notices = false;
+    cell.run_ms(15_000);
+    assert_eq!(remove(&mut cell, founder, &hosts), Ok(()));
+}
