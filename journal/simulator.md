@@ -525,3 +525,39 @@ That caught one regression within ten minutes: with a leader's sync put off, 177
 | 740123 of `plain,backups,officials` (d31d3262) | Just after every disk was restored, a `Resume` was refused because another command had come first. | Not traced. |
 | 733324 of `churn,departures` (f1f2901d) | A timeline had a stall of 208 ms in which a client got four turns, much like 727230. | Not traced. |
 | 738115 (6ba0290c) and 742486 (61141e31) of `restarts,upgrade,snapshots` | A panic, with the same message as seed 13 of `--upgrade`. There, a leader sent pings to an edge that had just closed, in a cell that used format 1. | Fixed in 18185ba2. |
+
+## The sweep from 8,000,000
+
+A rollback or a seal used to switch whole checks off. The oracle now knows which committed entries a group has lost, and so its *lost time*: from the commit of
+the first until the group went on without it. Only what was confirmed in that time may be missing.
+
+| Check | What it now allows |
+|---|---|
+| A match is denied, or may be lost | It was confirmed in the lost time, or the archive has it. |
+| A revocation or a key is forgotten | It was answered in the lost time. Before format 3 a seal loses every key. |
+| A spectator is ahead of its delay | The turn that released it could have closed in the time that backups lost. |
+| A flag is late | A report and its deadline lie on either side of the lost time, or of harm to the disks of a group that lost data. A groundless flag always fails. |
+| A broadcast's file changes | Nothing. |
+| Raft's invariants break | The group is on unnoticed backups. They count again once the cell is whole. |
+| A create or a preload is refused after a loss | The matchmaker starts again, with a new key if it must, and that match has to be played and archived. |
+
+A violation that the oracle can show to be a known issue is named by its id. `run` still fails, but a sweep prints it and counts it apart.
+`--mix plain,founding` aims faults at a cell's first moments, which few seeds had hit.
+
+| Seeds | What really happened | State |
+|---|---|---|
+| 7013447, 7025808 | Backups undid a match's loading, and its players were turned away for ten minutes. | [Fixed](bugs/backups-left-a-played-match-loading.md). |
+| 8100173 of `plain,losses,forget,viewers` | A viewer of a match with lost turns waited for ever. | [Fixed](bugs/an-origin-called-a-lost-match-live.md). |
+| 44 and 311 of `plain,departures,founding`, 941058 | A host got a group between the answers that cleared it and its removal. | [Fixed](bugs/a-leaving-host-was-given-a-group-and-removed.md). |
+| 16 of 651 of that mix | A key group that had never run was not founded again. | [Fixed](bugs/successors-of-removed-hosts-passed-for-erased-disks.md), but for 319, whose successors apparently lost power before they had saved anything. That is `founding-stalls`. |
+| 8200449, 8200564 and 8200634 of `plain,backups,officials`, and probably 740123 | Backups undid an order to pause or resume. | `backup-revives-a-pass`. |
+| 8200659 of that mix | One seat stayed away after a power cut, and the other had restarted. | `snapshots-confirm-nothing`. |
+| 8200011, 8200154 and 8200264 of `upgrade,forget` | A cell that `init` founds takes the newest format at once. | The check now asks that its hosts have all run that format. |
+| 8200037 and 8200351 of `plain,departures,losses,forget` | Backups erased every record of a removal, or came between its answers and its command. | The check asks the disks. |
+| 7031136, 7031229 | The check took a disk that was blank at its removal for an old one, and the simulated operator wiped a host that had joined again. | Mended. |
+| 8002261 of `late-votes,viewers` | A backer recanted 14 ms before a snapshot arrived. | The check needs that sent before the request, or saved before the arrival. |
+| 8000796 and 8005590 of `restarts,snapshots,saves` | An outvoted spectator had just set its world aside. | It has a rejoiner's time from that dial. |
+| 7016143, 7000525, 7027268, 7020954 | Apparently a former member's view was believed, handovers started a hold again, and a sealed replica lacked a segment that another had as entries. | Fixed earlier, and not seen since. |
+| 601 of `plain,departures,founding` | A sealed match was archived, and the hosts with its sound segments were removed. The last replica told a spectator that the turns were lost. | Open. Why the check disagrees was not traced. |
+| 7001149 | A group was founded with a mute host as its absent voter, and another of its disks then went back. Apparently that was one fault more than the scenario allows. | Not seen since. |
+| 7007014, 7013762, 7023157 | A cell made no match after two lost disks, a false stall, and a viewer that reloaded again and again. | Not traced, and not seen since. |

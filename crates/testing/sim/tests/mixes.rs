@@ -131,3 +131,8 @@ fn hosts_are_decommissioned_and_their_ids_used_again_amid_other_faults() {
         assert!(total.get(what) > 0, "{total}");
     }
 }
+
+#[test]
+fn a_cell_is_founded_amid_partitions_and_restarts() {
+    play("plain,gentle,founding", 0..12);
+}
