@@ -554,6 +554,7 @@ A violation that the oracle can show to be a known issue is named by its id. `ru
 | 8200659 of that mix | One seat stayed away after a power cut, and the other had restarted. | `snapshots-confirm-nothing`. |
 | 8200011, 8200154 and 8200264 of `upgrade,forget` | A cell that `init` founds takes the newest format at once. | The check now asks that its hosts have all run that format. |
 | 8200037 and 8200351 of `plain,departures,losses,forget` | Backups erased every record of a removal, or came between its answers and its command. | The check asks the disks. |
+| 8300224 of `plain,forget,saves`, like 628760 and 735191 | A host was rebooted on a blank disk and then given a backup, which its marker lets pass. The group held. | The check now counts that backup as unnoticed. |
 | 7031136, 7031229 | The check took a disk that was blank at its removal for an old one, and the simulated operator wiped a host that had joined again. | Mended. |
 | 8002261 of `late-votes,viewers` | A backer recanted 14 ms before a snapshot arrived. | The check needs that sent before the request, or saved before the arrival. |
 | 8000796 and 8005590 of `restarts,snapshots,saves` | An outvoted spectator had just set its world aside. | It has a rejoiner's time from that dial. |

@@ -63,7 +63,11 @@ impl Witness {
 /// Notes a start on a disk that has forgotten something, if nothing on its machine shows that.
 pub fn note_rollback(machine: usize, disk: &mut Disk, world: &mut World) {
     let state = DiskState::from(disk.read_log());
-    let fails_its_marker = disk.marker.is_some() && state.proven.is_none();
+    if disk.marker.is_none() {
+        disk.has_booted_blank = disk.files.log.is_empty();
+    }
+    let may_pass = disk.has_booted_blank && !disk.read_log().is_old();
+    let fails_its_marker = disk.marker.is_some() && state.proven.is_none() && !may_pass;
     if fails_its_marker || disk.files.log.is_empty() {
         // The loss stays on record, since a reboot and another backup would hide it again.
         return;
