@@ -65,6 +65,11 @@ pub struct Claims {
     pub ahead: SeatSet,
     /// Whether an edge has had more turns than the log, if only for spectators.
     pub is_an_edge_ahead: bool,
+    /// Of the claims to a turn in doubt, the highest that came without a link, and the highest with the log's own.
+    #[serde(default, with = "Since::<3>")]
+    pub unlinked_turns: TurnNumber,
+    #[serde(default, with = "Since::<3>")]
+    pub linked_turns: TurnNumber,
 }
 
 /// Where a returning seat stands, compared with a held room's log.

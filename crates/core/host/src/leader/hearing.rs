@@ -5,7 +5,7 @@
 use crate::group::hold::{Claims, Held, Waited};
 use crate::interface::InArchive;
 use ironfield_core_room::Room;
-use ironfield_protocol::{CutOffReason, SeatSet, Time, TurnNumber};
+use ironfield_protocol::{CutOffReason, SeatSet, Time};
 use std::time::Duration;
 
 /// How long the other seats have to object, once one has confirmed the log or if none need do so.
@@ -39,9 +39,6 @@ pub struct Hearing {
     pub logged: Claims,
     /// The seats whose first claim was of a turn in doubt, and came without its link.
     pub owing_links: SeatSet,
-    /// Of the claims to a turn in doubt, the highest that came without a link, and the highest with the log's own.
-    pub unlinked_turns: TurnNumber,
-    pub linked_turns: TurnNumber,
     unlinked_at: Option<Time>,
     /// How long the room had waited by `timed_at`.
     pub waited: Waited,
@@ -63,8 +60,6 @@ impl Hearing {
             claims,
             logged: claims,
             owing_links: SeatSet::EMPTY,
-            unlinked_turns: 0,
-            linked_turns: 0,
             unlinked_at: None,
             waited: Waited::default(),
             timed_at: now,
@@ -160,7 +155,7 @@ impl Hearing {
             return None;
         }
         // No majority of disks has that turn, so the seat may have had another in its place.
-        if self.unlinked_turns > self.linked_turns {
+        if self.claims.unlinked_turns > self.claims.linked_turns {
             let waited = now - *self.unlinked_at.get_or_insert(now);
             return (waited >= LAST_CLAIMS_WITHIN)
                 .then_some(Verdict::CutOff(CutOffReason::Unconfirmed));

@@ -858,6 +858,31 @@ fn a_seat_that_confirms_an_earlier_turn_does_not_vouch_for_one_that_sends_no_lin
 }
 
 #[test]
+fn a_new_leader_knows_that_seats_have_claimed_a_turn_in_doubt_without_a_link() {
+    let input = |it: &mut Story| it.act(0, Action::Input { seq: 5000, payload: b"unsaved" });
+    let (mut story, saved) = with_a_deposed_leaders_turns(Story::playing(), input);
+    story.claim(0, Some(saved - 2));
+    story.attach(1, Some(saved + 2), None);
+    story.assert_held_for(3);
+    story.change_leader();
+    story.claim(0, Some(saved - 2));
+    assert!(story.cut_off_within(35).turns <= saved);
+}
+
+#[test]
+#[should_panic(expected = "a true power cut has cost the match")]
+fn seats_that_send_no_link_play_on_after_a_power_cut_that_loses_a_disk() {
+    let mut story = Story::playing();
+    story.cell.stop(HOSTS[2]);
+    story.cell.run_ms(1000);
+    story.cut_power_and_lose(HOSTS[1]);
+    let next_turn = story.seen();
+    (0..3).for_each(|seat| story.attach(seat, Some(next_turn), None));
+    story.cell.run_ms(5000);
+    assert_eq!(story.status().cut_off, None, "a true power cut has cost the match");
+}
+
+#[test]
 fn after_a_true_power_cut_a_seat_confirms_its_last_turn_without_a_link() {
     for rebooted in [&HOSTS[..], &HOSTS[..2], &HOSTS[1..]] {
         for gap_ms in [0, 700] {
@@ -943,6 +968,19 @@ fn one_player_does_not_start_a_lobby_again_whose_result_may_be_on_a_dead_host() 
     story.assert_held_for(500);
     story.cell.archive_lacks_a_host = false;
     story.assert_goes_on_within(2);
+}
+
+/// A known issue. The hosts see the same if the match has ended, and these disks are backups of its lobby.
+#[test]
+#[should_panic(expected = "a true power cut has cost the match")]
+fn a_lobby_with_a_no_show_outlasts_a_power_cut_that_another_host_does_not() {
+    let mut story = Story::unstarted();
+    story.cell.archive_lacks_a_host = true;
+    story.cut_power();
+    story.attach(0, Some(0), None);
+    story.assert_held_for(590);
+    story.cell.idle_s(12);
+    assert_eq!(story.status().cut_off, None, "a true power cut has cost the match");
 }
 
 /// A known issue. The hosts see the same in `one_silent_folder_stops_no_match_to_which_players_return`.

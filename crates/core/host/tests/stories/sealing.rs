@@ -670,6 +670,24 @@ fn a_seal_keeps_the_last_turn_of_the_remaining_disk_if_two_seats_had_it_and_none
     }
 }
 
+/// A known issue. What the seats have confirmed is not saved.
+#[test]
+#[should_panic(expected = "the restart has lost a kept turn")]
+fn a_sealed_replica_keeps_its_last_turn_through_a_restart_beside_an_outage_of_the_archive() {
+    let mut cell = Cell::new(3);
+    let (id, [a, b, c]) = cell.play();
+    [a, b].into_iter().for_each(|host| cell.stop(host));
+    cell.start(c);
+    accept_losses(&mut cell, c, &[a, b]);
+    let had = cell.turns.len() as u32;
+    let claims = [0, 1].map(|seat| (seat, had, link_before(&cell, had)));
+    assert_eq!(seal_before(&mut cell, c, id, &claims), had);
+    cell.prefixes.clear();
+    cell.start(c);
+    cell.idle_s(30);
+    assert_eq!(kept(&cell, id).unwrap(), had, "the restart has lost a kept turn");
+}
+
 #[test]
 fn seats_that_had_as_many_turns_as_a_deposed_leader_do_not_have_its_turns_kept() {
     let mut cell = Cell::new(3);
