@@ -1,6 +1,6 @@
 # A timeline blamed sound players
 
-**State:** fixed for drains and crashes, and open for a deaf edge. **Found by:** an independent test of desyncs amid faults.
+**State:** fixed. **Found by:** an independent test of desyncs amid faults.
 
 ## How it showed
 
@@ -15,12 +15,12 @@ A lost connection is a stall even if the turn comes in time. The leader took it 
 
 Such a stall is the edge's if the seat connected again just then. A player who closes its own connection, and is back within a period and 150 ms, looks the same.
 
-An edge that receives nothing still sends heartbeats, and its players' stalls are long. It would have to tell the leader that it is missing turns, which needs a new message. That has not been tried.
+An edge that receives nothing still sends heartbeats, and its players' stalls are long. It now tells the leader when a turn is 150 ms overdue.
 
 ## Test
 
-`a_connection_that_its_edge_closed_is_not_put_down_to_the_player`. `a_stall_at_an_edge_that_hears_nothing_is_not_put_down_to_the_player` is expected to fail.
+`a_connection_that_its_edge_closed_is_not_put_down_to_the_player` and `a_stall_at_an_edge_that_hears_nothing_is_not_put_down_to_the_player`.
 
 ## Cost
 
-The minutes that a drain makes rough now count as the servers'.
+The minutes that a drain makes rough now count as the servers'. The edge's message needs format 3.

@@ -231,6 +231,8 @@ pub enum ToHost<'a> {
     Stall { needs: Needs<2>, feed: FeedId, seat: Seat, stall: Stall, left_late: bool },
     /// The first turn that the seat's player was sent does not follow from its link. It is ignored unless this feed holds the seat.
     OtherHistory { needs: Needs<3>, feed: FeedId, seat: Seat },
+    /// The edge has waited so long for this turn that its players stall.
+    Overdue { needs: Needs<3>, feed: FeedId, turn: TurnNumber },
 }
 
 /// A message from a host to an edge.

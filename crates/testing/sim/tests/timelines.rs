@@ -91,9 +91,7 @@ fn a_connection_that_its_edge_closed_is_not_put_down_to_the_player() {
     }
 }
 
-/// A known bug: see `journal/bugs/a-timeline-blamed-sound-players.md`.
 #[test]
-#[should_panic(expected = "a sound player is blamed")]
 fn a_stall_at_an_edge_that_hears_nothing_is_not_put_down_to_the_player() {
     let blamed = with_sound_players(Fault::Deafen).get("stalls put down to a player");
     assert!(blamed == 0, "a sound player is blamed");

@@ -135,6 +135,15 @@ impl Edge {
         }
     }
 
+    /// Tells the leader, once, that the feed's next turn is overdue. Its players may report that stall at another edge.
+    pub(crate) fn report_overdue_turn(&mut self, key: FeedKey) {
+        let feed = &mut self.feeds[key];
+        let turn = feed.ring.next();
+        if feed.has_players() && feed.note_overdue(turn) {
+            self.tell_leader(key, |needs, feed| ToHost::Overdue { needs, feed, turn });
+        }
+    }
+
     /// Reports a stall that this edge has seen, for the feed's players that report none themselves.
     pub(crate) fn report_stall_for_silent_players(
         &mut self,
@@ -164,10 +173,10 @@ impl Edge {
     }
 
     /// Sends a message that may be lost, unless the leader is too old for it or has much else to read.
-    fn tell_leader(
+    fn tell_leader<const FORMAT: u8>(
         &mut self,
         key: FeedKey,
-        message: impl FnOnce(Needs<2>, FeedId) -> ToHost<'static>,
+        message: impl FnOnce(Needs<FORMAT>, FeedId) -> ToHost<'static>,
     ) {
         if let FeedState::Open(route) = self.feeds[key].state
             && let upstream = self.upstream(route)

@@ -11,6 +11,11 @@ use std::time::Duration;
 const REPORTED_WITHIN: Duration = Duration::from_secs(3);
 
 impl Feed {
+    /// Notes that a turn which has yet to come will leave late, and returns whether that is news.
+    pub fn note_overdue(&mut self, turn: TurnNumber) -> bool {
+        self.late_turn.replace(turn) != Some(turn)
+    }
+
     /// Whether this turn left late enough to have a part in a stall, as far as the feed remembers.
     pub fn was_late_around(&self, turn: TurnNumber) -> bool {
         let since = self.late_turn.and_then(|late| (late + 1).checked_sub(turn));

@@ -14,6 +14,7 @@ use crate::Edge;
 use crate::feed::{Feed, FeedKey};
 use crate::sweep::RELAYED_FOR_MAX;
 use crate::upstream::connection::{PING_EVERY, Upstream};
+use ironfield_protocol::smoothness::STALL_OVER_PERIOD;
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, GROUP_HEARTBEAT_INTERVAL, RELAY_LEASE, ToHost};
 use ironfield_protocol::{NodeId, Time, TurnNumber};
@@ -48,11 +49,14 @@ pub enum RelayRequest {
 impl Edge {
     /// Asks the other hosts for the feed's next turn, if it is overdue and its leader is silent.
     pub(crate) fn seek_overdue_turn(&mut self, now: Time, key: FeedKey) {
-        let feed = &self.feeds[key];
-        let Some(due) = feed.next_turn_due() else { return };
+        let Some(due) = self.feeds[key].next_turn_due() else { return };
         if !(ALARM_AFTER..ALARM_UNTIL).contains(&(now - due)) {
             return;
         }
+        if now - due > STALL_OVER_PERIOD {
+            self.report_overdue_turn(key);
+        }
+        let feed = &self.feeds[key];
         let match_id = feed.match_id;
         let Some(leader) = self.routing.leaders.get_mut(&(match_id.cell(), match_id.group()))
         else {

@@ -395,6 +395,7 @@ impl Rig {
             ToHost::Forward { .. }
             | ToHost::Had { .. }
             | ToHost::SlowReader { .. }
+            | ToHost::Overdue { .. }
             | ToHost::Relay { .. }
             | ToHost::CheckGroup { .. } => return,
         };

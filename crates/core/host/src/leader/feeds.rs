@@ -103,6 +103,13 @@ impl Leading<'_> {
             {
                 return self.on_stall(slot, seat, stall, left_late);
             }
+            ToHost::Overdue { turn, .. } => {
+                for (_, place) in subscribers.places.iter_mut() {
+                    if place.holder.is_some_and(|holder| holder.feed == feed) {
+                        place.edge_lost_at = Some(turn);
+                    }
+                }
+            }
             ToHost::Login { seat, login, .. } if subscribers.holder(seat) == Some(feed) => {
                 sequencer.log_in(seat, login);
             }

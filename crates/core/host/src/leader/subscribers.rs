@@ -97,7 +97,7 @@ pub(super) struct Place {
     /// What the last sample of its line said.
     pub(super) round_trip_ms: u16,
     pub(super) lag_turns: u16,
-    /// The turn at which its player's edge last fell silent.
+    /// The turn at which its player's edge last fell silent, or was missing a turn.
     pub(super) edge_lost_at: Option<TurnNumber>,
 }
 
