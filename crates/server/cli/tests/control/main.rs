@@ -14,6 +14,7 @@ mod cells;
 mod cheats;
 mod decommission;
 mod defaults;
+mod descriptors;
 mod desyncs;
 mod etcd_access;
 mod feed_gaps;
