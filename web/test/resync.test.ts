@@ -93,3 +93,17 @@ test("a reload that is offered an old snapshot, or none, plays on and asks again
   assert.deepEqual(serve(11), ["caught_up"]);
   assert.deepEqual(runner.world, { turns: BigInt(log.turns.length) });
 });
+
+test("a reload does not stand still while its snapshot is uploaded", (t) => {
+  const { log, newest, turn, wait, welcome } = goneWrong(t);
+  turn(FLAG, items.snapshotDue);
+  for (const edge = newest(); edge === newest();) turn();
+  const asked = welcome();
+  for (let ms = 0; asked === newest(); ms += 200) {
+    assert.ok(ms < 1500, "the game stands still");
+    wait(200);
+    asked.alive();
+    wait(0);
+  }
+  assert.equal(welcome().heard()[0], hello({ kind: "turn", turn: log.turns.length }));
+});

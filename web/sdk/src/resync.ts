@@ -17,7 +17,12 @@ const RETRY_VOTES_MAX = 20;
 export interface FormerWorld {
   stream: Stream;
   caughtUp: boolean;
+  /** When an edge first had nothing to offer in its place. */
+  waitingSince?: number;
 }
+
+/** How long a game stands still for the offer of a snapshot. Its upload goes on without this client. */
+const OFFER_WITHIN_MS = 1000;
 
 export class Resync {
   /** How many turns the world had played that was last given up. The seat has had its say about those. */
@@ -90,6 +95,11 @@ export class Resync {
   /** Keeps the outvoted world while its snapshot is asked for. */
   keep(former: FormerWorld): void {
     [this.kept, this.askedAt] = [former, former.stream.playback.played];
+  }
+
+  /** Notes that the edge has nothing to offer yet, and returns whether the kept world should play on. */
+  hasWaitedEnough(now: number): boolean {
+    return this.kept !== null && now - (this.kept.waitingSince ??= now) >= OFFER_WITHIN_MS;
   }
 
   /** Gives the outvoted world back if its reload is offered an old snapshot, or none. */

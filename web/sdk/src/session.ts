@@ -491,6 +491,9 @@ export class Session {
         const roundTripMs = this.standby.ready?.roundTripMs ?? conn.roundTripMs ?? 0;
         return this.hedge.primaryDelivered(now, periodMs(spec), roundTripMs);
       }
+      case "alive":
+        if (!this.stream.isDownloading && this.resync.hasWaitedEnough(now)) this.declineIfOld(null);
+        return;
       case "snapshot":
         if (this.declineIfOld(message.header.claim.turn)) return;
         if (!this.stream.header(message.header, spec)) this.reject(message.header.claim.turn);

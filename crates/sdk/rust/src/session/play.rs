@@ -109,6 +109,7 @@ impl Session {
             playback: std::mem::take(&mut self.playback),
             caught_up: std::mem::take(&mut self.caught_up),
             set_aside_at: now,
+            waiting_since: None,
         }
     }
 

@@ -132,6 +132,7 @@ impl Session {
                 self.uploads.answered(now, self.route.round_trip(), self.jitter.mean);
             }
             ServerMessage::Pong { token: PROBE_TOKEN } => self.route.probe_answered(now, conn),
+            ServerMessage::Alive if welcomed => self.decline_if_slow(now),
             ServerMessage::Alive | ServerMessage::Pong { .. } => {}
             ServerMessage::Move { edges } => {
                 self.standby.learn(&edges);

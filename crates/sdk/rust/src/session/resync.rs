@@ -11,6 +11,7 @@ use crate::trace::Trace;
 use ironfield_protocol::client::Start;
 use ironfield_protocol::limits::voting_turns;
 use ironfield_protocol::{StateHash, Time, TurnNumber};
+use std::time::Duration;
 
 /// After this many reloads in a row whose snapshot was bad, the client keeps its own world.
 const VAIN_RELOADS_MAX: u8 = 3;
@@ -18,12 +19,17 @@ const VAIN_RELOADS_MAX: u8 = 3;
 /// The most votes' time between two requests for the awaited snapshot.
 const RETRY_VOTES_MAX: u32 = 20;
 
+/// How long a game stands still for the offer of that snapshot.
+const OFFER_WITHIN: Duration = Duration::from_secs(1);
+
 /// The stream of a world that has been set aside.
 pub(super) struct FormerWorld {
     pub position: Position,
     pub playback: Playback,
     pub caught_up: bool,
     pub set_aside_at: Time,
+    /// When an edge first had nothing to offer in its place.
+    pub waiting_since: Option<Time>,
 }
 
 #[derive(Default)]
@@ -79,9 +85,19 @@ impl Session {
         let Resync { kept, awaited, .. } = &mut self.resync;
         let Some(former) = kept.take_if(|_| offered < *awaited) else { return false };
         (self.position, self.playback) = (former.position, former.playback);
-        self.caught_up = former.caught_up;
+        (self.caught_up, self.route.download_patience) = (former.caught_up, Duration::ZERO);
         self.reconnect(now);
         true
+    }
+
+    /// Likewise if the edge is still waiting for the snapshot, whose upload goes on without this client.
+    pub(super) fn decline_if_slow(&mut self, now: Time) {
+        if matches!(self.position, Position::Undecided { download: None, .. })
+            && let Some(kept) = &mut self.resync.kept
+            && now - *kept.waiting_since.get_or_insert(now) >= OFFER_WITHIN
+        {
+            self.decline_if_old(now, None);
+        }
     }
 
     /// Gives up the outvoted world, if one is still kept.

@@ -307,3 +307,44 @@ fn a_reload_that_is_offered_an_old_snapshot_or_none_plays_on_and_asks_again() {
     assert_eq!(rig.notices, [Notice::CaughtUp]);
     assert_eq!(rig.world, Some(rig.world_after(rig.log.len() - 1)));
 }
+
+/// An outvoted player that has just been welcomed on the connection on which it asks for a snapshot.
+fn asking() -> Rig {
+    let mut rig = Rig::playing(5);
+    let (turn, truth, own) = go_wrong(&mut rig);
+    rig.turn(0, &[], &[flag(turn, &[truth, own, truth]), Event::SnapshotDue]);
+    while rig.newest() == 0 {
+        rig.live(0, 1);
+    }
+    rig.welcome(1);
+    rig
+}
+
+#[test]
+fn a_reload_does_not_stand_still_while_its_snapshot_is_uploaded() {
+    let mut rig = asking();
+    let began = rig.now_ms();
+    while rig.newest() == 1 {
+        assert!(rig.now_ms() - began < 1500, "the game stands still");
+        rig.wait(200);
+        rig.say(1, ServerMessage::Alive);
+    }
+    assert_eq!(rig.conns[2].start(), Start::Turn(rig.log.len() as u32));
+}
+
+#[test]
+fn a_declined_reload_leaves_no_patience_for_a_silent_edge() {
+    let mut declined = asking();
+    declined.deliver(1, 0);
+    declined.welcome(2);
+    let [after_it, usually] = [declined, Rig::playing(5)].map(|mut rig| {
+        let conn = rig.newest();
+        rig.live(conn, 10);
+        let began = rig.now_ms();
+        while rig.newest() == conn {
+            rig.wait(50);
+        }
+        rig.now_ms() - began
+    });
+    assert!(after_it <= usually + 100, "{after_it} ms, and usually {usually}");
+}
