@@ -1,6 +1,6 @@
 # A seal left an unknown match out of the feed
 
-**State:** partly fixed. **Found by:** an independent test of seals on real hosts.
+**State:** open. **Found by:** an independent test of seals on real hosts.
 
 ## How it showed
 
@@ -10,13 +10,13 @@ One host was down when a match was made, and the other two disks were then lost.
 
 Only a replica that had a match archived it.
 
-## Fix
+## Tried in vain
 
-A player's ticket shows that the match was made. So the host that tells that player of the cut-off also archives it, and tries until that has succeeded.
+A player's ticket shows that the match was made, so the host that told that player of the cut-off also archived a status with nothing but the id.
+A review found three wrong answers in that, and it was undone. The stub took the name of a returning disk's true cut-off, so hosts served different statuses and searches missed the match.
+It outlasted a result that turned up. And a pass that outlived its match's replay gave the match a second event. A stub needs a name of its own, which every true object outranks.
 
-## What stays
-
-If no player comes after the seal, there is no event. In a cell of three, no running process or disk then has the id.
+If no player comes after the seal, no running process or disk of a cell of three has the id.
 
 | Option | Why not |
 |---|---|
@@ -26,8 +26,4 @@ If no player comes after the seal, there is no event. In a cell of three, no run
 
 ## Test
 
-`a_match_that_no_remaining_disk_knows_reaches_the_archive_as_cut_off_once_a_player_comes`.
-
-## Cost
-
-Nothing but the id is known. So the status has `turns_lost`, no seats, no `result` and the default `spec`. It stays if a disk returns that has the match with no turn.
+`a_match_that_no_remaining_disk_knows_reaches_the_archive` is expected to fail.

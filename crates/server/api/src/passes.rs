@@ -20,7 +20,7 @@ use std::time::Duration;
 use tokio::time::timeout;
 
 const LIFETIME_DEFAULT_S: u32 = 12 * 3600;
-pub(crate) const LIFETIME_MAX_S: u32 = 7 * 24 * 3600;
+const LIFETIME_MAX_S: u32 = 7 * 24 * 3600;
 const SPECTATORS_PER_REQUEST_MAX: u32 = 1000;
 const CACHES_MAX: usize = 16;
 const CACHE_URL_BYTES_MAX: usize = 1024;

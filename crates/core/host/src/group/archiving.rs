@@ -6,9 +6,8 @@ use crate::group::history::Turns;
 use crate::group::state::{Hosted, State};
 use crate::interface::Job;
 use crate::storage::segments::Loss;
-use ironfield_core_room::Room;
 use ironfield_protocol::api::{MatchStatus, Phase};
-use ironfield_protocol::{CutOff, CutOffReason, MatchId, MatchSpec, NodeId, frame};
+use ironfield_protocol::{CutOff, NodeId, frame};
 
 impl Hosted {
     /// The phase that the match's status shows.
@@ -91,21 +90,5 @@ impl Context {
             self.out.job(Job::Archive(state.turns(hosted).recording(status)));
         }
         may_begin
-    }
-
-    /// Tries to archive the cut-off of a sealed group's match, of which only the id is known.
-    pub fn archive_unknown(&mut self, id: MatchId) {
-        if !self.pending.begin_archiving(id) {
-            return;
-        }
-        let room = Room::new(MatchSpec::default(), false);
-        let (label, history, loading, held, cut_off, has_slow_reader, lifted) = Default::default();
-        let mut hosted =
-            Hosted { id, label, room, history, loading, held, cut_off, has_slow_reader, lifted };
-        hosted.cut(CutOffReason::Sealed);
-        let mut status = MatchStatus { turns_lost: true, result: None, ..hosted.status(&[], self) };
-        status.room.seats.clear();
-        let (segments, tail) = Default::default();
-        self.out.job(Job::Archive(Box::new(Recording { status, segments, tail })));
     }
 }

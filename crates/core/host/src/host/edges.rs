@@ -96,13 +96,12 @@ impl Host {
                 if cx.feeds.find(edge, feed).is_none() && cx.feeds.is_open(edge) =>
             {
                 if cx.cell.is_sealed(room.group()) {
-                    return self.open_sealed_feed(Feed { edge, id: feed }, room, from, urgency);
+                    return self.open_sealed_feed(Feed { edge, id: feed }, room, from);
                 }
                 if self.tombstone_cannot_deny(room) {
                     return self.unknown_matches.refuse(
                         Feed { edge, id: feed },
                         room,
-                        urgency,
                         &mut self.cx,
                     );
                 }

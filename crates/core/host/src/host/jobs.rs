@@ -65,9 +65,6 @@ impl Host {
                 {
                     sealed.on_archived(room, cx);
                 }
-                if ok {
-                    self.unknown_matches.on_archived(room);
-                }
             }
             Done::ArchiveAnswered { room, term, answer } => {
                 cx.pending.finish_archiving(room);

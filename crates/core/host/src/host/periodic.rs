@@ -66,7 +66,6 @@ impl Host {
             self.note_partings();
             self.broadcast_register();
             self.share_tombstones();
-            self.unknown_matches.tick(&mut self.cx);
             self.tidy_disk();
         }
     }

@@ -12,7 +12,7 @@ use crate::host::state::Host;
 use crate::ids::EdgeId;
 use crate::wire::PeerMessage;
 use ironfield_protocol::format::Needs;
-use ironfield_protocol::upstream::{FeedCloseReason, ToEdge, ToHost, Urgency};
+use ironfield_protocol::upstream::{FeedCloseReason, ToEdge, ToHost};
 use ironfield_protocol::{GroupId, MatchId, TurnNumber};
 
 impl Host {
@@ -123,13 +123,7 @@ impl Host {
         }
     }
 
-    pub(super) fn open_sealed_feed(
-        &mut self,
-        feed: Feed,
-        room: MatchId,
-        from: Option<TurnNumber>,
-        urgency: Urgency,
-    ) {
+    pub(super) fn open_sealed_feed(&mut self, feed: Feed, room: MatchId, from: Option<TurnNumber>) {
         if let Some(Replica::Sealed(sealed)) = self.replicas.wake(room.group()) {
             sealed.last_turns.on_open(feed, room);
         }
@@ -140,7 +134,7 @@ impl Host {
         let why = match (state.filter(|state| state.find(room).is_ok()), refusal) {
             (Some(state), _) => return ended_feeds::open(feed, room, from, state, &mut self.cx),
             (_, Refusal::NoSuchMatch) => {
-                return self.unknown_matches.refuse(feed, room, urgency, &mut self.cx);
+                return self.unknown_matches.refuse(feed, room, &mut self.cx);
             }
             (_, Refusal::Archived) => FeedCloseReason::NoSuchMatch,
             _ => FeedCloseReason::NotLeader { hint: None },

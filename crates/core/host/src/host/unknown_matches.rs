@@ -1,13 +1,12 @@
-//! The matches that clients ask for and no replica knows, of groups that are sealed or were disbanded after a hold.
+//! The matches that clients ask for, which no replica knows and no group can deny.
 //!
-//! A client's ticket shows that its match was created. So that has been cut off with no turns, unless the archive
-//! has it. The clients are told so, and a seal's cut-off is archived for the readers of the feed.
+//! A client's ticket shows that its match was created. So that has been cut off with no turns, unless the archive has it.
 
 use crate::context::Context;
 use crate::feeds::Feed;
 use crate::interface::InArchive;
 use ironfield_protocol::format::Needs;
-use ironfield_protocol::upstream::{FeedCloseReason, SEALED_TERM, ToEdge, Urgency};
+use ironfield_protocol::upstream::{FeedCloseReason, SEALED_TERM, ToEdge};
 use ironfield_protocol::{MatchId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,39 +14,16 @@ use std::time::Duration;
 /// For how long the archive's answer about a match serves for its clients.
 const ARCHIVE_ANSWER_KEPT_FOR: Duration = Duration::from_secs(30);
 
+/// What the archive has said of each, and when.
 #[derive(Default)]
-pub struct UnknownMatches(BTreeMap<MatchId, UnknownMatch>);
-
-struct UnknownMatch {
-    in_archive: InArchive,
-    answered_at: Time,
-    cut_off: Progress,
-}
-
-/// How far this host has come with archiving a match's cut-off.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Progress {
-    /// No player has come. An origin signs a spectator's ticket for any id.
-    Unproven,
-    Due,
-    Archived,
-}
+pub struct UnknownMatches(BTreeMap<MatchId, (InArchive, Time)>);
 
 impl UnknownMatches {
     /// Answers an edge that wants a feed of such a match.
-    pub fn refuse(&mut self, feed: Feed, room: MatchId, urgency: Urgency, cx: &mut Context) {
-        let Feed { edge, id: feed } = feed;
-        let (in_archive, cut_off) = (InArchive::Unknown, Progress::Unproven);
-        let known =
-            self.0.entry(room).or_insert(UnknownMatch { in_archive, answered_at: cx.now, cut_off });
-        // In an older format the API has denied the match, and must not be contradicted.
-        if urgency == Urgency::Player
-            && cx.cell.is_sealed(room.group())
-            && Needs::<3>::met_by(cx.formats.in_use).is_some()
-        {
-            known.cut_off = known.cut_off.max(Progress::Due);
-        }
-        let answer = match (known.in_archive, Needs::met_by(cx.out.edge_format(edge))) {
+    pub fn refuse(&mut self, Feed { edge, id: feed }: Feed, room: MatchId, cx: &mut Context) {
+        self.0.retain(|_, &mut (_, at)| cx.now - at < ARCHIVE_ANSWER_KEPT_FOR);
+        let in_archive = self.0.get(&room).map_or(InArchive::Unknown, |it| it.0);
+        let answer = match (in_archive, Needs::met_by(cx.out.edge_format(edge))) {
             (InArchive::Unknown | InArchive::Unlikely, _) => {
                 cx.ask_archive(room, SEALED_TERM);
                 ToEdge::Closed { feed, why: FeedCloseReason::NotLeader { hint: None } }
@@ -58,26 +34,7 @@ impl UnknownMatches {
         cx.out.edge(edge, &answer);
     }
 
-    pub fn on_archive_answer(&mut self, room: MatchId, answer: InArchive, now: Time) {
-        self.0.entry(room).and_modify(|it| (it.in_archive, it.answered_at) = (answer, now));
-    }
-
-    pub fn on_archived(&mut self, room: MatchId) {
-        self.0.entry(room).and_modify(|it| it.cut_off = Progress::Archived);
-    }
-
-    /// Goes on with the cut-offs that are due, and forgets old answers.
-    pub fn tick(&mut self, cx: &mut Context) {
-        self.0.retain(|&room, it| {
-            match (it.cut_off, it.in_archive) {
-                (Progress::Due, InArchive::No) => cx.archive_unknown(room),
-                (Progress::Due, InArchive::Unknown | InArchive::Unlikely) => {
-                    cx.ask_archive(room, SEALED_TERM)
-                }
-                (Progress::Archived, _) => {}
-                _ => return cx.now - it.answered_at < ARCHIVE_ANSWER_KEPT_FOR,
-            }
-            true
-        });
+    pub fn on_archive_answer(&mut self, room: MatchId, in_archive: InArchive, now: Time) {
+        self.0.insert(room, (in_archive, now));
     }
 }

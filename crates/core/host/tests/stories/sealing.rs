@@ -422,8 +422,10 @@ fn a_seal_keeps_files_that_it_cannot_read_and_archives_their_turns_once_it_can()
     }
 }
 
-/// Seals a group at the one host that has missed a match's creation.
-fn with_an_unknown_match() -> (Cell, MatchId, NodeId) {
+/// A known issue. No disk or process has its id.
+#[test]
+#[should_panic(expected = "the feed has no word of it")]
+fn a_match_that_no_remaining_disk_knows_reaches_the_archive() {
     let mut cell = Cell::new(3);
     let (first, [a, b, c]) = cell.play();
     cell.stop(c);
@@ -433,38 +435,8 @@ fn with_an_unknown_match() -> (Cell, MatchId, NodeId) {
     cell.start(c);
     accept_losses(&mut cell, c, &[a, b]);
     seal(&mut cell, &[c], first);
-    (cell, id, c)
-}
-
-/// A known issue. No disk or process has its id.
-#[test]
-#[should_panic(expected = "the feed has no word of it")]
-fn a_match_that_no_remaining_disk_knows_reaches_the_archive_though_no_player_comes() {
-    let (mut cell, id, _) = with_an_unknown_match();
     cell.idle_s(60);
     assert_eq!(kept(&cell, id), Some(0), "the feed has no word of it");
-}
-
-#[test]
-fn a_match_that_no_remaining_disk_knows_reaches_the_archive_as_cut_off_once_a_player_comes() {
-    let (mut cell, id, c) = with_an_unknown_match();
-    let open = |cell: &mut Cell, urgency| {
-        cell.cut_offs.clear();
-        cell.tell(c, &ToHost::Open { feed: FeedId(1000), match_id: id, from: Some(5), urgency });
-        cell.run_ms(1000);
-    };
-    // An origin signs its own tickets, so a spectator's proves nothing.
-    (0..2).for_each(|_| open(&mut cell, Urgency::Spectator));
-    assert_eq!(kept(&cell, id), None);
-
-    cell.archive_is_down = true;
-    open(&mut cell, Urgency::Player);
-    cell.idle_s(60);
-    cell.archive_is_down = false;
-    cell.idle_s(60);
-    assert_eq!(kept(&cell, id), Some(0), "the feed has no word of it");
-    (0..2).for_each(|_| open(&mut cell, Urgency::Player));
-    assert_eq!((&cell.cut_offs[..], cell.prefixes.len()), (&[0][..], 2));
 }
 
 /// Seals the group at `last`, which has its only log and has yet to find that its first segment is gone.

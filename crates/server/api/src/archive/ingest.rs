@@ -51,13 +51,6 @@ impl Node {
         match job {
             ArchiveJob::Store { status, replay, receipt } => {
                 let id = status.id;
-                // Only a pass has told of a match with no seats. One that can outlast a replay may be of a match that ended.
-                let pass_life = Duration::from_secs(crate::passes::LIFETIME_MAX_S.into());
-                if status.room.seats.is_empty()
-                    && archive.own_retention().is_some_and(|it| it <= pass_life)
-                {
-                    return receipt.stored();
-                }
                 let store = async {
                     let timeline = self.attach_timeline(id).await?;
                     archive.add_match_with(self, *status, replay, timeline).await

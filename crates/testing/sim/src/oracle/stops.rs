@@ -4,7 +4,7 @@ use super::{Oracle, require};
 use crate::scenario::FaultMode;
 use crate::tally;
 use ironfield_core_host::inspect::{ActiveReplica, Incarnation};
-use ironfield_protocol::{CutOff, CutOffReason, GroupId, MatchId, Time};
+use ironfield_protocol::{CutOff, CutOffReason, GroupId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
@@ -18,8 +18,6 @@ pub struct Causes {
     holds: BTreeMap<GroupId, u64>,
     /// The groups that an operator has named in `accept-damage`.
     pub given_up: BTreeSet<GroupId>,
-    /// The matches that a replica has offered to the archive. A host that knows only the id offers no `result`.
-    pub offered_by_a_replica: BTreeSet<MatchId>,
     /// The groups that have gone on from backups which no host could tell from current disks.
     pub rolled_back: BTreeSet<GroupId>,
     /// Those of them that have done so since the cell was last whole.
