@@ -69,6 +69,14 @@ impl Host {
                     lookup.unanswered.remove(&from);
                 }
             }
+            // Hosts that remember different leaders of a group that has gone would send its callers round for ever.
+            Location::At(host)
+                if host != from
+                    && !self.cx.cell.is_silent(self.cx.now, host)
+                    && self.cx.cell.may_have_lost(lookup.group) =>
+            {
+                lookup.unanswered.remove(&from);
+            }
             Location::At(host) => {
                 cov_mark::hit!(lookup_found_a_group_through_a_peer);
                 let hint = Some(host).filter(|&host| host != self.cx.me());

@@ -267,3 +267,19 @@ fn a_zone_that_returns_blank_casts_doubt_on_made_up_ids_only_if_some_group_had_s
         assert_all_say(&mut cell, made_up, doubt.unwrap_or(Refusal::NoSuchMatch));
     }
 }
+
+#[test]
+fn a_group_has_no_trace_though_its_bystanders_remember_different_leaders() {
+    let mut cell = Cell::new(5);
+    let (id, holders @ [a, ..]) = cell.play();
+    let bystander = cell.disks.keys().copied().find(|it| !holders.contains(it)).unwrap();
+    cell.cut_off.insert(bystander);
+    cell.stop(a);
+    cell.run_ms(3000);
+    holders.into_iter().for_each(|host| wipe(&mut cell, host));
+    cell.cut_off.clear();
+    accept_all_that_health_names(&mut cell, a);
+    for host in holders {
+        assert_eq!(cell.call(host, Call::Inspect(id)), Err(Refusal::NoTrace(id.group())));
+    }
+}
