@@ -137,7 +137,8 @@ pub struct Player {
     pub leave_date: Option<TurnNumber>,
     /// Which of the seat's games it is, if it has said.
     pub login: Option<InputSeq>,
-    /// The turn that its `Hello` asked for, and the link of the one before, if it gave that.
+    /// The turn that its `Hello` asked for, and the link of the one before, if it gave that. A hold moves both on to
+    /// where the player then is.
     pub came_with: Option<(TurnNumber, Option<Link>)>,
     pub line: Line,
 }

@@ -122,6 +122,9 @@ impl Edge {
         match message {
             ToEdge::Opened { spec, head, from, ended, hold, due_in_ms, .. } => {
                 spec.check().map_err(|_| Malformed::BadMessage)?;
+                if self.feeds[key].hold != hold {
+                    self.note_last_links(key);
+                }
                 self.feeds[key].enter_hold(hold);
                 self.feeds[key].first_turn_due =
                     due_in_ms.map(|ms| now + Duration::from_millis(ms.into()));

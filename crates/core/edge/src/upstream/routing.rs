@@ -196,6 +196,21 @@ impl Edge {
         standbys.into_values().for_each(|conn| self.forward_again(conn));
     }
 
+    /// Keeps the link of each player's last turn, before a hold empties the ring. The next leader may need it too.
+    pub(crate) fn note_last_links(&mut self, key: FeedKey) {
+        let feed = &self.feeds[key];
+        for conn in feed.players() {
+            if let Some(client) = self.conns.client(conn)
+                && let Some(next) = client.cursor(feed).next_turn()
+                && let Some(link) = feed.ring.link_before(next)
+                && let Some(player) = client.role.player()
+                && player.came_with.is_none_or(|it| it.0 != next)
+            {
+                player.came_with = Some((next, Some(link)));
+            }
+        }
+    }
+
     /// Asks the leader for a player's seat, and resends every action of the player that is not
     /// known to be saved.
     ///

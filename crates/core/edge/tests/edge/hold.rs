@@ -73,6 +73,24 @@ fn a_claim_has_the_link_that_the_player_gave_or_else_that_of_its_last_turn() {
 }
 
 #[test]
+fn a_connected_players_claim_has_its_link_though_the_leader_changes_during_a_hold() {
+    let mut rig = Rig::new();
+    rig.player(0, 0);
+    rig.wait_ms(20);
+    rig.play(15);
+    // A held match does not serve a turn that is in doubt.
+    let link = Some(Turn::parse(&rig.log.pop().unwrap()).unwrap().link());
+    (rig.hosts[0].feed, rig.hold) = (None, 1);
+    for host in [1, 0] {
+        rig.elect(host);
+        rig.wait_ms(20);
+        let has_it =
+            |it: &ToHost| matches!(it, ToHost::Attach { link: given, .. } if *given == link);
+        assert!(rig.hosts[host].received().iter().any(has_it), "host {host} got no link");
+    }
+}
+
+#[test]
 fn everyone_gets_the_turns_that_were_kept_and_is_then_told_of_the_cut_off() {
     let mut rig = Rig::new();
     rig.spec.spectator_delay_turns = 30;
