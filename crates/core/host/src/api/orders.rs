@@ -56,6 +56,13 @@ impl OrderCase<'_> {
         }
     }
 
+    /// Why the order must not be passed on to a host of the cell, if it must not. A build of format 2 would
+    /// refuse it too, but only after it had told those of format 1, which obey.
+    pub fn bar_to_forwarding(&self) -> Option<String> {
+        let Err(OrderFailure::Refused(why)) = self.check_format() else { return None };
+        self.hosts.keys().any(|it| self.speaks.get(it) == Some(&Format(2))).then_some(why)
+    }
+
     /// The hosts that are to be told, lowest first. One that shows no sign of life learns it from the register.
     pub fn recipients(&self) -> Vec<NodeId> {
         let runs = |&it: &NodeId| self.cores.contains_key(&it) || self.is_seen(it, |it| it.heard);

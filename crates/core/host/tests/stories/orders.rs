@@ -197,6 +197,25 @@ fn no_host_is_told_to_accept_a_loss_or_damage_while_one_may_be_of_format_1() {
 }
 
 #[test]
+fn an_order_that_format_1_bars_is_not_forwarded_to_a_cell_with_a_host_of_format_2() {
+    let (mut cell, hosts) = (Cell::new(3), [1, 2, 3].map(NodeId));
+    let is_barred = |command: &Command, format: u8, speaks: &[u8]| {
+        let speaks = hosts.into_iter().zip(speaks.iter().copied().map(Format)).collect();
+        OrderCase { format: Format(format), speaks, ..command.case() }.bar_to_forwarding().is_some()
+    };
+    let command = Command::new(&mut cell, &hosts[..2], Call::AcceptLoss(hosts[2]));
+    assert!(is_barred(&command, 1, &[1, 2]));
+    assert!(!is_barred(&command, 1, &[2, 2]), "a cell of the last release can accept a loss");
+
+    let group = cell.overview(hosts[0]).groups[0].id;
+    let mut command = Command::new(&mut cell, &hosts, Call::AcceptDamage(group));
+    assert!(!is_barred(&command, 1, &[1, 2, 3]));
+    command.reports.get_mut(&hosts[0]).unwrap().groups[0].log_lost = true;
+    assert!(is_barred(&command, 1, &[1, 2, 3]));
+    assert!(!is_barred(&command, 2, &[2, 2, 2]), "a cell of the last release can seal a group");
+}
+
+#[test]
 fn a_call_with_a_value_of_a_later_format_is_refused() {
     let mut cell = Cell::configured(3, |config| config.format_max = Format::FIRST);
     let (id, [leader, ..]) = cell.play();

@@ -74,13 +74,17 @@ pub struct Evidence {
 
 impl Evidence {
     pub async fn gather(node: &Node) -> Evidence {
+        Evidence::gather_from(node, node.own_members()).await
+    }
+
+    pub async fn gather_from(node: &Node, members: Vec<NodeInfo>) -> Evidence {
         let report = |info: NodeInfo| async move {
             match tokio::time::timeout(REPORT_TIMEOUT, node.call(&info, &GetReport)).await {
                 Ok(Ok(report)) => report,
                 _ => NodeReport::unanswered(info),
             }
         };
-        Evidence { reports: join_all(node.own_members().into_iter().map(report)).await }
+        Evidence { reports: join_all(members.into_iter().map(report)).await }
     }
 
     /// The hosts whose cores answered, each with what it said.

@@ -53,7 +53,7 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         async move |State(node): Shared, Id(id), Query(cell): Query<InCell>| {
             let cell = cell.or_own(&node);
             let as_of = node.call_cell(cell, &ReadVersion::Host(id)).await?;
-            node.call_cell(cell, &command(id, as_of)).await.map(Reply)
+            node.command_cell(cell, command(id, as_of)).await.map(Reply)
         }
     };
     let on_cell = |command: fn(u64) -> AdminCommand| {
@@ -149,7 +149,7 @@ async fn accept_damage(
 ) -> Result<impl IntoResponse> {
     let cell = cell.or_own(&node);
     let as_of = node.call_cell(cell, &ReadVersion::Group(group)).await?;
-    node.call_cell(cell, &AdminCommand::AcceptDamage { group, as_of }).await.map(Reply)
+    node.command_cell(cell, AdminCommand::AcceptDamage { group, as_of }).await.map(Reply)
 }
 
 #[derive(Deserialize)]

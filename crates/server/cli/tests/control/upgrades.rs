@@ -1,6 +1,6 @@
 //! An upgrade on real processes. The newer build is this one, speaking the rehearsal's format.
 
-use crate::lab::{Lab, until};
+use crate::lab::{Lab, text, until};
 use ironfield_protocol::api::{NodeStatus, NodeVersion, ProblemCode};
 use ironfield_protocol::format::Format;
 use std::collections::BTreeMap;
@@ -146,6 +146,26 @@ fn no_acceptance_of_a_loss_is_forwarded_to_a_host_of_format_1() {
         let answer = api.call(&format!("POST /v1/{order}"));
         answer.assert_refused(409, ProblemCode::Conflict, "was not passed on");
     }
+}
+
+/// A real build of format 2 would tell host 3 before it refused. So the words must be the gateway's own.
+#[test]
+fn a_host_of_format_2_is_passed_an_acceptance_of_a_loss_only_once_none_of_format_1_runs() {
+    let hosts = ["--format-max=2", "--format-max=2", "--format-max=1"];
+    let mut lab = Lab::new(false).with_hosts(hosts);
+    lab.plan(GATEWAY, "gateway", &lab.as_peer(1));
+    lab.start(GATEWAY);
+    [1, 2, 3, GATEWAY].into_iter().for_each(|id| lab.await_members(id, 4));
+    // A report may be late, and the order is then refused because host 3 runs.
+    until("the gateway refuses", || {
+        let answer = text(&lab.run(GATEWAY, "admin accept-loss 3"));
+        answer.contains("was not passed on, since the cell still uses format 1").then_some(())
+    });
+
+    lab.kill(3);
+    until("the loss is accepted", || {
+        text(&lab.run(GATEWAY, "admin accept-loss 3")).contains("already accepted").then_some(())
+    });
 }
 
 /// A real leader of format 1 would call these requests bad, so they must be refused before one is asked.
