@@ -105,6 +105,48 @@ fn a_founding_is_not_announced_until_it_is_on_disk() {
     assert!(hosts.iter().all(|&host| cell.overview(host).ready));
 }
 
+/// The power fails once the key group has been proposed, which voids its invitations. Before the cell replaces it,
+/// two disks are wiped, one after the other.
+fn cell_whose_key_group_never_ran() -> (Cell, [NodeId; 3]) {
+    let hosts = [1, 2, 3].map(NodeId);
+    let mut cell = new_cell(&hosts);
+    cell.sync_time = std::time::Duration::from_millis(20);
+    let has_proposed = (0..2000).any(|_| {
+        cell.run_ms(1);
+        cell.has_proposal(hosts[0])
+    });
+    assert!(has_proposed);
+    hosts.into_iter().for_each(|host| cell.stop(host));
+    hosts.into_iter().for_each(|host| cell.start(host));
+    for host in [hosts[1], hosts[2]] {
+        cell.run_ms(2000);
+        assert!(hosts.iter().all(|&host| cell.overview(host).groups.is_empty()));
+        cell.disks.insert(host, Disk::default());
+        cell.start(host);
+    }
+    cell.run_ms(30_000);
+    (cell, hosts)
+}
+
+#[test]
+#[should_panic(expected = "the cell takes no key")]
+fn a_cell_whose_key_group_never_ran_needs_no_order_after_two_wipes() {
+    let (mut cell, hosts) = cell_whose_key_group_never_ran();
+    assert!(claim(&mut cell, &hosts, 1).is_some(), "the cell takes no key");
+}
+
+#[test]
+fn a_cell_whose_key_group_never_ran_asks_for_init_and_then_makes_matches() {
+    let (mut cell, hosts) = cell_whose_key_group_never_ran();
+    assert!(cell.overview(hosts[0]).awaits_init);
+    assert_eq!(cell.call(hosts[0], Call::Init), Ok(Reply::Done));
+    cell.run_ms(2000);
+    assert!(claim(&mut cell, &hosts, 1).is_some());
+    cell.play();
+    cell.run_ms(1000);
+    assert!(!cell.turns.is_empty());
+}
+
 #[test]
 fn init_does_not_replace_a_key_group_whose_hosts_are_only_silent() {
     let mut cell = Cell::new(6);
