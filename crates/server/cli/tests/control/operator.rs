@@ -68,6 +68,32 @@ fn a_group_that_waits_for_a_lost_disk_says_so_and_goes_on_when_told() {
 }
 
 #[test]
+fn a_match_that_a_reboot_beside_a_dead_host_stops_goes_on_after_either_remedy_that_health_names() {
+    let remedies: [fn(&mut Lab); 2] =
+        [|lab| lab.start(3), |lab| drop(lab.run_ok(1, "admin accept-loss 3"))];
+    for remedy in remedies {
+        let mut lab = Lab::new(false).with_cell("");
+        let id = lab.api(1).create_running("k");
+        lab.await_members(1, 3);
+        lab.kill(3);
+        let turns = lab.api(1).status_once(id, |_| true).room.turns;
+        lab.api(1).status_once(id, |status| status.room.turns > turns + 20);
+        lab.kill(2);
+        lab.markers.lose_that_of(NodeId(2)).unwrap();
+        lab.start(2);
+        lab.await_problem(
+            1,
+            "Start it; or, if its disk is gone for good, run `ironfield admin accept-loss 3`",
+        );
+
+        remedy(&mut lab);
+
+        let turns = lab.api(2).status_once(id, |_| true).room.turns;
+        lab.api(2).status_once(id, |status| status.room.turns > turns + 20);
+    }
+}
+
+#[test]
 fn a_match_whose_other_two_hosts_are_lost_is_cut_off_and_the_feed_says_so() {
     let mut lab = Lab::new(false).with_cell("");
     let id = lab.api(1).create_running("k");
