@@ -547,6 +547,8 @@ A violation that the oracle can show to be a known issue is named by its id. `ru
 | Seeds | What really happened | State |
 |---|---|---|
 | 7013447, 7025808 | Backups undid a match's loading, and its players were turned away for ten minutes. | [Fixed](bugs/backups-left-a-played-match-loading.md). |
+| 8052082 of `--restarts`, 20 of `--upgrade` | **A sound match was cut off** when its leader changed during a hold. | [Fixed](bugs/an-edge-forgot-its-players-links-in-a-hold.md). |
+| 8041846 of `plain,forget,officials` | A match whose group had gone got a bare 503 for ever. | [Fixed](bugs/bystanders-sent-callers-round-for-a-lost-group.md). |
 | 8100173 of `plain,losses,forget,viewers` | A viewer of a match with lost turns waited for ever. | [Fixed](bugs/an-origin-called-a-lost-match-live.md). |
 | 44 and 311 of `plain,departures,founding`, 941058 | A host got a group between the answers that cleared it and its removal. | [Fixed](bugs/a-leaving-host-was-given-a-group-and-removed.md). |
 | 16 of 651 of that mix | A key group that had never run was not founded again. | [Fixed](bugs/successors-of-removed-hosts-passed-for-erased-disks.md), but for 319, whose successors apparently lost power before they had saved anything. That is `founding-stalls`. |
@@ -560,5 +562,8 @@ A violation that the oracle can show to be a known issue is named by its id. `ru
 | 8000796 and 8005590 of `restarts,snapshots,saves` | An outvoted spectator had just set its world aside. | It has a rejoiner's time from that dial. |
 | 7016143, 7000525, 7027268, 7020954 | Apparently a former member's view was believed, handovers started a hold again, and a sealed replica lacked a segment that another had as entries. | Fixed earlier, and not seen since. |
 | 601 of `plain,departures,founding` | A sealed match was archived, and the hosts with its sound segments were removed. The last replica told a spectator that the turns were lost. | Open. Why the check disagrees was not traced. |
+| 8053337 of `plain,sizes,officials` | A host was destroyed 31 ms after a new cell's start. The cell stayed in format 1, and took no match of nine seats. | `founded-in-format-1`. |
+| 8051187 of `--overload` | A spectator's join was stuck for over 10 s. | Apparently the known slow join in an overload. |
+| 8052435 of `plain,sizes` | A spectator of 250 seats at 1 Hz, which had caught up, was not level when the check looked. | Not traced. |
 | 7001149 | A group was founded with a mute host as its absent voter, and another of its disks then went back. Apparently that was one fault more than the scenario allows. | Not seen since. |
 | 7007014, 7013762, 7023157 | A cell made no match after two lost disks, a false stall, and a viewer that reloaded again and again. | Not traced, and not seen since. |

@@ -80,3 +80,20 @@ fn an_edge_that_speaks_format_1_loses_its_feed_before_the_first_announcement() {
     cell.run_ms(1000);
     assert!(turn > 0 && cell.turns.len() == turn as usize, "{} of {turn}", cell.turns.len());
 }
+
+/// A known issue. The dead host has voted, and has not yet said that it has adopted the format.
+#[test]
+#[should_panic(expected = "the cell is still in format 1")]
+fn a_cell_takes_nine_seats_though_a_host_died_as_it_was_founded() {
+    let (mut cell, hosts) = (Cell::default(), [1, 2, 3, 4].map(NodeId));
+    cell.disks.extend(hosts.map(|host| (host, Default::default())));
+    hosts.iter().for_each(|&host| cell.start(host));
+    cell.run_ms(50);
+    cell.stop(hosts[3]);
+    cell.run_ms(40_000);
+    let unaided = create(&mut cell, 9);
+    cell.call(LEADER, Call::AcceptLoss(hosts[3])).unwrap();
+    cell.run_ms(5000);
+    create(&mut cell, 9).unwrap();
+    assert!(unaided.is_ok(), "the cell is still in format 1");
+}
