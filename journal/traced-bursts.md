@@ -111,7 +111,8 @@ had its worst after the queue. Its bot thread was idle for over a quarter of tha
 No lock, disk or leader stalled. It happened 28 s before the fault, as the measured time began, as much as just after it.
 
 We changed nothing: [priority](bugs/bursts-over-tls-break-promises-about-time.md) only moves the shortage. One lead is left. Most of those threads spent more time on single writes of turns than on whole rooms', even before the fault.
-Those go to active standbys, or to connections that are not settled. If clients take pairs for a bad path and hedge, an overload feeds itself.
+We guessed that those went to standbys, but one run of `cold-tls`, which has none, showed the same. It was on another machine, waited 89 s, and had 567 violations, of P8 too.
+So the next thing to learn is why `add_seats` writes to so many seats apart.
 
 ## Two other kinds of late turn
 
