@@ -167,7 +167,13 @@ fn nginx_lets_a_crowd_on_one_address_wait_for_one_file() {
     (1..=3).for_each(|host| lab.signal(host, libc::SIGSTOP));
     let ask = |_| {
         let request = http.get(format!("{url}/{}", turns(0, 1)));
-        std::thread::spawn(move || drop(request.send()))
+        // On a busy machine, so many handshakes at once may time out.
+        let send = move || request.try_clone().unwrap().send();
+        std::thread::spawn(
+            move || {
+                while send().is_err_and(|it| it.is_connect() && it.is_timeout()) {}
+            },
+        )
     };
     let crowd = Vec::from_iter((0..320).map(ask));
     until("every viewer has had an answer, or has given up", || {
