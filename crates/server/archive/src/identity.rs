@@ -458,7 +458,7 @@ impl Archive {
             .values()
             .for_each(|it| self.identity.note_feed_expired_before(it.feed_expired_before));
         self.check_founding(cell, &hosts).await;
-        self.record_founding(cell).await;
+        self.record_founding(cell, &hosts).await;
         let empty_folder = if is_empty { self.folder_that_stays_empty(cell).await } else { None };
         let is_readable = self.identity.state().own.mark != Lookup::Unreadable;
         let is_unwritable =
@@ -562,11 +562,14 @@ impl Archive {
     }
 
     /// A full archive can still be read, so a failure only has this tried again in the next round.
-    async fn record_founding(&self, cell: &impl Cell) {
+    async fn record_founding(&self, cell: &impl Cell, others: &BTreeMap<NodeId, Whereabouts>) {
         let is_due = {
-            let State { own, owes_founding, has_checked_founding, .. } = &*self.identity.state();
-            let mark = own.record.as_ref().map(|record| Lookup::Found(record.mark.clone()));
-            *owes_founding && *has_checked_founding && mark.as_ref() == Some(&own.mark)
+            let state = self.identity.state();
+            let all = Vec::from_iter(others.values().chain([&state.own]));
+            // This round may be the one that chooses the archive, and then health passes before the next.
+            let (record, _) = judge(&state.own, &all, &self.setting(cell, &state));
+            let is_its_own = record.is_some_and(|it| state.own.mark == Lookup::Found(it.mark));
+            state.owes_founding && state.has_checked_founding && is_its_own
         };
         if let Some(founding) = cell.founding().filter(|_| is_due)
             && self.attempt(self.store.record_founding(founding)).await.is_some()

@@ -250,3 +250,15 @@ fn no_fork_is_left_out_while_one_holder_is_down_and_the_other_is_on_a_backup() {
     lab.start(2);
     assert_ne!(until("the forks are listed", || api.try_get::<Forks>(&path)).forks, []);
 }
+
+/// If every disk were wiped, nothing else would show that the cell has had matches.
+#[test]
+fn a_new_cell_is_not_well_before_its_bucket_has_its_founding() {
+    for _ in 0..5 {
+        let mut lab = Lab::new(false);
+        let address = crate::archive::plan_s3(&mut lab);
+        let _s3 = crate::archive::start_s3(&lab, address);
+        let lab = lab.with_cell("--archive s3://bucket");
+        assert!(lab.path("s3/bucket/cells/0/foundings").exists());
+    }
+}
