@@ -77,7 +77,10 @@ test("an official follows a desync to the part that differed, and its player pla
     room.final_hashes.map(([, hash]) => hash),
     Array(3).fill(players[0]!.hash),
   );
-  assert.deepEqual([room.divergences.length, result!.agreement], [1, "disagreed"]);
+  // If this process stalls for 12 turns, the room flags two reports' tie before it has the third.
+  const flags = room.divergences.map((it) => `${it.hashes.length} hashes of turn ${it.turn}`);
+  assert.match(flags.join(), /^(2 hashes of turn 50,)?3 hashes of turn 50$/);
+  assert.equal(result!.agreement, "disagreed");
   const replay = readReplay(await api.bytes(`/v1/matches/${id}/replay?version=2&codec=plain`));
   const { dishonest, recovered } = adjudicate(sound, replay, () => null);
   assert.deepEqual([dishonest, recovered], [[1], [1]]);
