@@ -541,7 +541,7 @@ the first until the group went on without it. Only what was confirmed in that ti
 | Raft's invariants break | The group is on unnoticed backups. They count again once the cell is whole. |
 | A create or a preload is refused after a loss | The matchmaker starts again, with a new key if it must, and that match has to be played and archived. |
 
-A violation that the oracle can show to be a known issue is named by its id. `run` still fails, but a sweep prints it and counts it apart.
+A violation that the oracle can show to be a known issue is named by its id. It still fails its run, and the sweep.
 `--mix plain,founding` aims faults at a cell's first moments, which few seeds had hit.
 
 | Seeds | What really happened | State |
