@@ -455,7 +455,7 @@ It also traced the two seeds above. 300213 [is cured](bugs/a-hold-refused-the-re
 |---|---|---|
 | 508786 and apparently 532067, of `plain,backups,officials` | Backups undid a reissue. The old pass's snapshot was served, or its input taken. | [A known issue](../docs/known-issues.md#backup-revives-a-pass). |
 | 527145 and 528168 of `churn,forget` | Turns were called lost that a running host had. The sealed replica's log did not name it: in the first it was a former member with a shorter log. | [Fixed](bugs/a-sealed-replica-asked-only-its-logs-members.md). |
-| 513592 of `plain,backups,losses` | A match that was created after the backups and a later hold got a 404. | [A known issue](../docs/known-issues.md#match-after-backup-denied). |
+| 513592 of `plain,backups,losses` | A match that was created after the backups and a later hold got a 404. | [A known issue](bugs/a-tombstone-denied-a-match-that-backups-had-lost.md). |
 | 516259 of `churn,backups`; 516381 and apparently 522581, of `plain,backups,officials` | One seat stayed away, and the others had restarted or were over 3 s behind, so none confirmed the log. | A stated limit. The fault model had promised more, and now says so. |
 | 516073 of `churn,backups`, 517777 of `plain,backups,losses` | Backups undid an ending, so nobody returned. Handovers kept starting the hold's ten minutes again. | A stated limit. |
 | 521357 of `plain,sizes,officials` | Apparently a handover started a hold's 30 s again, which the check does not allow for. | A stated limit. |
@@ -479,7 +479,7 @@ That caught one regression within ten minutes: with a leader's sync put off, 177
 | 632673 of `--overload` (dafd588f) | A spectator had no turn for 10 s of an overload. In 140 seeds each, the longest such wait had a median of 1.5 s before the new code and 1.6 s with it, and a worst of 6.4 and 8.7 s. | Open. |
 | 641076 of `plain,backups,officials` (e7d3afad) | **A turn changed.** Every disk went back 119 ms unnoticed. The only seat that had the lost turn had given an outcome, so the hold did not wait for it. It came 105 ms after the hold. | [A known issue](../docs/known-issues.md#backup-passes-for-power-cut). |
 | 612660 and 612956 (133dae3b), 651399 (8154ea65) and 662203 (c7c0ad24), of the same mix | Apparently, backups undid a reissue. | [A known issue](../docs/known-issues.md#backup-revives-a-pass). |
-| 629574 of `plain,losses,forget` (5c1f334d) | A match that was created after a backup and a later hold was denied. | [A known issue](../docs/known-issues.md#match-after-backup-denied). |
+| 629574 of `plain,losses,forget` (5c1f334d) | A match that was created after a backup and a later hold was denied. | [A known issue](bugs/a-tombstone-denied-a-match-that-backups-had-lost.md). |
 | 628760 of the same mix (5c1f334d) | One host was accepted as lost, one lost its log, and the third rebooted without its log and was then given a backup, which its marker rightly lets pass. The group held. | The check's excuse for unnoticed backups misses this. |
 | 607649 of `restarts,forget,losses` (e1167d7d) | All three logs were lost and two losses accepted. A key then made a second match. | Apparently the check did not count the cell as erased. |
 | 636975 of the same mix (0a8c22aa) | An input to a match that had ended 14 s before was rightly called lost, under a number that an earlier run of that client had used. | Open, and harmless. |
