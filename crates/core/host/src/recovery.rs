@@ -259,6 +259,16 @@ impl Recovery {
         }
     }
 
+    /// Takes a leader's heartbeat. A replica that only fell behind stops waiting for an earlier leader's log, since
+    /// that host may have left the group.
+    pub fn on_heartbeat(&mut self, leader: NodeId, term: u64, cx: &mut Context) {
+        let asks_another =
+            matches!(self.step, Step::Transferring { source, .. } if source != leader);
+        if self.only_fell_behind && asks_another && term > self.term {
+            self.give_up_transfer(cx);
+        }
+    }
+
     /// Takes the pieces of a damaged log that a peer has sent.
     pub fn on_remains(&mut self, from: NodeId, nonce: u64, remains: Remains) {
         if nonce == self.copy_nonce {
