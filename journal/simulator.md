@@ -546,7 +546,7 @@ A violation that the oracle can show to be a known issue is named by its id. It 
 
 | Seeds | What really happened | State |
 |---|---|---|
-| 7013447, 7025808 | Backups undid a match's loading, and its players were turned away for ten minutes. | [Fixed](bugs/backups-left-a-played-match-loading.md). |
+| 7013447, 7025808 | Backups undid a match's loading, and its players were turned away for ten minutes. | [Open](bugs/backups-left-a-played-match-loading.md). |
 | 8052082 of `--restarts`, 20 of `--upgrade` | **A sound match was cut off** when its leader changed during a hold. | [Fixed](bugs/an-edge-forgot-its-players-links-in-a-hold.md). |
 | 8041846 of `plain,forget,officials` | A match whose group had gone got a bare 503 for ever. | [Fixed](bugs/bystanders-sent-callers-round-for-a-lost-group.md). |
 | 8100173 of `plain,losses,forget,viewers` | A viewer of a match with lost turns waited for ever. | [Fixed](bugs/an-origin-called-a-lost-match-live.md). |

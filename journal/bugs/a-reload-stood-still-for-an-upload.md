@@ -1,6 +1,6 @@
 # An outvoted game stood still while its snapshot was uploaded
 
-**State:** fixed. **Found by:** an independent test of the clients.
+**State:** partly fixed. **Found by:** an independent test of the clients.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ The room holds a request while an upload is on course, as for any joiner. A decl
 
 ## Fix
 
-Both SDKs play on once their edge has had nothing to offer for a second, and ask again later. That resets the patience.
+Both SDKs play on once their edge has had nothing to offer for a second, and ask again later. That resets the patience. The fourth such request waits, since a review found that a game never reloaded if uploads outlasted two intervals between snapshots.
 
 ## Test
 
@@ -20,4 +20,4 @@ Both SDKs play on once their edge has had nothing to offer for a second, and ask
 
 ## Cost
 
-Such a game may stay out of sync for up to a minute longer.
+Such a game may stay out of sync for up to a minute longer, and still stands still if the upload is slow enough. That is part of the known issue `slow-uploads`.

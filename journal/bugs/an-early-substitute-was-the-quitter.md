@@ -12,7 +12,7 @@ The ruling took a seat for empty only from its `Dropped`.
 
 ## Fix
 
-In both SDKs, a seat that lagged until its drop counts as empty from when it began to lag. So the substitute has its time, and the forerunner forfeits. A first version blamed nobody, and a review showed that a quitter then escaped.
+In both SDKs, a seat that lagged until its drop counts as empty from when it began to lag, unless it has sent an input since. So the substitute has its time, and the forerunner forfeits. A first version blamed nobody, and a review showed that a quitter then escaped.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # Backups left a match that had been played in its loading
 
-**State:** fixed. **Found by:** the simulator's seeds 719149, 734343, 7013447 and 7025808, which had been put down to the check.
+**State:** open. **Found by:** the simulator's seeds 719149, 734343, 7013447 and 7025808, which had been put down to the check.
 
 ## How it showed
 
@@ -11,11 +11,11 @@ minutes, and the API said that the match was still loading.
 
 A loading match has no sequencer, so its hold could hear no player. Nobody was left to send its other pieces.
 
-## Fix
+## Tried in vain
 
-A player's ticket shows that the match was once loaded. If one comes for a match from before the group's last hold, and no piece has come for 10 s, the leader gives
-the loading up. The match is then cut off with no turns, like one that was created after the backups. It needs no new format.
+A player's ticket shows that the match was once loaded, so the leader gave the loading up for it, and the player heard of a cut-off. A review then retried the keyed fork,
+which made the match again under the same id, with other turns. That is worse than a wait, so it was undone. The group must also refuse that id from then on.
 
 ## Test
 
-`the_players_of_a_match_whose_loading_backups_have_undone_are_told_that_it_is_cut_off`, which failed first, and `a_player_who_comes_early_does_not_end_a_loading_that_goes_on`.
+`the_players_of_a_match_whose_loading_backups_have_undone_are_told_that_it_is_cut_off` is expected to fail.

@@ -264,6 +264,8 @@ test("the substitute of a lagging player has its time to come, though the seat i
     ruleOn([startedWith(0, 1), lagging(1), lagging(...then), second("dropped")], two, [], timeoutS);
   assert.deepEqual(rule([0, 1]).both, [[true], []]);
   assert.deepEqual(rule([]).both, [[], [1]]);
+  const plays = [startedWith(0, 1), lagging(1), second("input"), second("dropped")];
+  assert.deepEqual(ruleOn(plays, two).both, [[], [1]]);
   assert.deepEqual(rule([0, 1], 1).both, [[true], [1]]);
 });
 

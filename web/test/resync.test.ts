@@ -107,3 +107,16 @@ test("a reload does not stand still while its snapshot is uploaded", (t) => {
   }
   assert.equal(welcome().heard()[0], hello({ kind: "turn", turn: log.turns.length }));
 });
+
+test("a reload that has thrice found an upload under way waits for it", (t) => {
+  const { newest, turn, wait, welcome } = goneWrong(t);
+  turn(FLAG, items.snapshotDue);
+  for (const waits of [false, false, false, true]) {
+    for (const edge = newest(); edge === newest();) turn();
+    const asked = welcome();
+    for (let ms = 0; asked === newest() && ms < 5000; ms += 200)
+      (wait(200), asked.alive(), wait(0));
+    assert.equal(asked === newest(), waits);
+    if (!waits) welcome();
+  }
+});

@@ -47,7 +47,7 @@ export function findAbsences(
   const replaced = new Map<Occupant, number>();
   let [playing, goneAt, ending] = [new Set<number>(), new Map<number, number>(), 0];
   const droppedAt = new Map<number, number>();
-  /** For each seat, the turn since which it lags, or did so until it was dropped. */
+  /** For each seat, the turn since which it lags and has sent no input, or did so until it was dropped. */
   const laggingFrom = new Map<number, number>();
   const [played, left, leftBeforeStart] = [new Set<number>(), new Set<number>(), new Set<number>()];
   const isDue = (substitute: Occupant, turn: number): boolean =>
@@ -64,6 +64,7 @@ export function findAbsences(
     return absentee;
   };
   for (const { number, items } of turns) {
+    for (const item of items) if (item.kind === "input") laggingFrom.delete(item.seat);
     for (const item of items) {
       if (item.kind === "started") {
         for (const [seat, gone] of goneAt) {

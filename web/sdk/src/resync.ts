@@ -23,6 +23,8 @@ export interface FormerWorld {
 
 /** How long a game stands still for the offer of a snapshot. Its upload goes on without this client. */
 const OFFER_WITHIN_MS = 1000;
+/** After so many such waits it stands still for the upload, since each new snapshot may begin another. */
+const SLOW_OFFERS_MAX = 3;
 
 export class Resync {
   /** How many turns the world had played that was last given up. The seat has had its say about those. */
@@ -36,6 +38,8 @@ export class Resync {
   private vainReloads = 0;
   /** How many turns had been played when the awaited snapshot was last asked for. */
   private askedAt = 0;
+  /** How many requests for that snapshot have found an upload under way. */
+  private slowOffers = 0;
   /** The outvoted world, while that request is open. */
   kept: FormerWorld | null = null;
   /** The final hash that a player has reported of a world since given up. The room keeps the first. */
@@ -99,7 +103,8 @@ export class Resync {
 
   /** Notes that the edge has nothing to offer yet, and returns whether the kept world should play on. */
   hasWaitedEnough(now: number): boolean {
-    return this.kept !== null && now - (this.kept.waitingSince ??= now) >= OFFER_WITHIN_MS;
+    if (!this.kept || now - (this.kept.waitingSince ??= now) < OFFER_WITHIN_MS) return false;
+    return ++this.slowOffers <= SLOW_OFFERS_MAX;
   }
 
   /** Gives the outvoted world back if its reload is offered an old snapshot, or none. */
@@ -120,6 +125,6 @@ export class Resync {
 
   /** Notes that the world which was outvoted has gone. */
   forgetWorld(): void {
-    [this.outvotedAt, this.awaited, this.askedAt] = [null, null, 0];
+    [this.outvotedAt, this.awaited, this.askedAt, this.slowOffers] = [null, null, 0, 0];
   }
 }

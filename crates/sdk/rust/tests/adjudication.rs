@@ -1,6 +1,6 @@
 use ironfield_client::{AdjudicationError, FormerOccupant, Game, Ruling, adjudicate};
 use ironfield_protocol::replay::{Header, Replay};
-use ironfield_protocol::turn::{Divergence, EndReason, Event, Turn, TurnWriter};
+use ironfield_protocol::turn::{Divergence, EndReason, Event, Input, Turn, TurnWriter};
 use ironfield_protocol::{
     Digest, Exit, MatchResult, MatchSpec, Occupant, Outcome, Remarks, Seat, SeatResult, SeatSet,
     StateHash, WonSnapshot,
@@ -406,6 +406,26 @@ fn the_substitute_of_a_lagging_player_has_its_time_to_come_though_the_seat_is_dr
     assert_eq!(rule(8, 0b11), (vec![true], false));
     assert_eq!(rule(8, 0), (vec![], true), "it came, and went");
     assert_eq!(rule(700, 0b11), (vec![true], true), "it has had its time to come");
+}
+
+#[test]
+fn a_player_who_lags_but_plays_does_not_forfeit_for_its_substitute() {
+    let (seat, seats) = (Seat(1), SeatSet::from_bits(0b10));
+    let started = Event::Started { present: SeatSet::all(2) };
+    let events = [started, Event::Lagging { seats }, Event::SnapshotDue, Event::Dropped { seat }];
+    let mut log = replay([], [None; 2]);
+    for (number, event) in (0..).zip(played(8, &events, &[])) {
+        let mut bytes = Vec::new();
+        let mut turn = TurnWriter::new(&mut bytes, number);
+        turn.event(event);
+        if number == 2 {
+            turn.input(Input { seat, seq: 1, payload: b"late" });
+        }
+        turn.finish(log.link());
+        log.push(&bytes).unwrap();
+    }
+    let log = occupied(log, &[(None, Some(Exit::Substituted)), (Some(3), None)], |_| {});
+    assert_eq!(forfeits(adjudicate(&log, |_: &Idle| None).unwrap()), (vec![], true));
 }
 
 #[test]

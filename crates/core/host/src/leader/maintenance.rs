@@ -4,7 +4,6 @@
 use crate::api::call::Health;
 use crate::cell::placement;
 use crate::group::command::{Command, Slot};
-use crate::group::hold::Hold;
 use crate::group::state::Hosted;
 use crate::leader::state::{Leading, Retirement};
 use crate::raft::members::{Change, REPLICAS};
@@ -31,9 +30,6 @@ const LINGERS_BETWEEN_PAGES_MAX: u32 = 10;
 
 const ARCHIVE_RETRY_AFTER: Duration = Duration::from_secs(3);
 const LOAD_GIVEN_UP_AFTER: Duration = Duration::from_secs(600);
-
-/// The API sends a match's next piece within this time, even across a failover.
-const NEXT_PIECE_WITHIN: Duration = Duration::from_secs(10);
 
 impl super::Leader {
     pub fn unarchived(&self) -> usize {
@@ -201,21 +197,6 @@ impl Leading<'_> {
             && (now - watched_at >= linger
                 || now - ended_at >= linger.saturating_mul(LINGERS_MAX)
                 || self.consensus.members.all().any(needs_room))
-    }
-
-    /// Gives up a match that a player asks for, if its loading has stood still since a hold. The ticket shows that it
-    /// was once loaded, so backups have lost the rest. It is then like any match that they have lost.
-    pub(super) fn give_up_undone_loading(&mut self, slot: Slot, id: MatchId) {
-        if let Some(&mut Retirement::Loading(at)) =
-            self.leader.led(slot).map(|it| &mut it.retirement)
-            && self.cx.now - at >= NEXT_PIECE_WITHIN
-            && self.state.hold() != Hold::default()
-            && !self.state.vintage().is_recent(id)
-            && let Some(released) = self.release(Command::GiveUpLoading(id))
-            && let Some(led) = self.leader.led(slot)
-        {
-            led.retirement = released;
-        }
     }
 
     fn release(&mut self, command: Command) -> Option<Retirement> {

@@ -35,10 +35,11 @@ impl Absences {
         let (mut found, mut replaced) = (Absences::default(), Vec::new());
         let (mut playing, mut gone_at, mut ending) = (SeatSet::EMPTY, BTreeMap::new(), 0);
         let [mut played, mut left, mut left_before_start] = [SeatSet::EMPTY; 3];
-        // For each seat, the turn since which it lags, or did so until it was dropped.
+        // For each seat, the turn since which it lags and has sent no input, or did so until it was dropped.
         let mut lagging_from: BTreeMap<Seat, TurnNumber> = BTreeMap::new();
         for turn in replay.turns() {
             let now = turn.number();
+            turn.inputs().for_each(|input| _ = lagging_from.remove(&input.seat));
             for event in turn.events() {
                 if let Event::Left { seat } = event {
                     left.insert(seat);

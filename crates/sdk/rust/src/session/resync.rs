@@ -21,6 +21,8 @@ const RETRY_VOTES_MAX: u32 = 20;
 
 /// How long a game stands still for the offer of that snapshot.
 const OFFER_WITHIN: Duration = Duration::from_secs(1);
+/// After so many such waits it stands still for the upload, since each new snapshot may begin another.
+const SLOW_OFFERS_MAX: u8 = 3;
 
 /// The stream of a world that has been set aside.
 pub(super) struct FormerWorld {
@@ -41,6 +43,8 @@ pub(super) struct Resync {
     /// The same for the last reload.
     last_awaited: Option<TurnNumber>,
     vain_reloads: u8,
+    /// How many requests for the awaited snapshot have found an upload under way.
+    slow_offers: u8,
     /// How many turns had been played when the awaited snapshot was last asked for.
     asked_at: TurnNumber,
     /// The outvoted world, while that request is open.
@@ -93,9 +97,11 @@ impl Session {
     /// Likewise if the edge is still waiting for the snapshot, whose upload goes on without this client.
     pub(super) fn decline_if_slow(&mut self, now: Time) {
         if matches!(self.position, Position::Undecided { download: None, .. })
+            && self.resync.slow_offers < SLOW_OFFERS_MAX
             && let Some(kept) = &mut self.resync.kept
             && now - *kept.waiting_since.get_or_insert(now) >= OFFER_WITHIN
         {
+            self.resync.slow_offers += 1;
             self.decline_if_old(now, None);
         }
     }
@@ -166,6 +172,6 @@ impl Session {
 impl Resync {
     /// Notes that the world which was outvoted has gone.
     pub fn forget_world(&mut self) {
-        (self.outvoted_at, self.awaited, self.asked_at) = (None, None, 0);
+        (self.outvoted_at, self.awaited, self.asked_at, self.slow_offers) = (None, None, 0, 0);
     }
 }

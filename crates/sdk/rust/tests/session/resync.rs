@@ -333,6 +333,26 @@ fn a_reload_does_not_stand_still_while_its_snapshot_is_uploaded() {
 }
 
 #[test]
+fn a_reload_that_has_thrice_found_an_upload_under_way_waits_for_it() {
+    let mut rig = asking();
+    for waits in [false, false, false, true] {
+        let (conn, began) = (rig.newest(), rig.now_ms());
+        while rig.newest() == conn && rig.now_ms() - began < 5000 {
+            rig.wait(200);
+            rig.say(conn, ServerMessage::Alive);
+        }
+        assert_eq!(rig.newest() == conn, waits);
+        if !waits {
+            rig.welcome(conn + 1);
+            while rig.newest() == conn + 1 {
+                rig.live(conn + 1, 1);
+            }
+            rig.welcome(conn + 2);
+        }
+    }
+}
+
+#[test]
 fn a_declined_reload_leaves_no_patience_for_a_silent_edge() {
     let mut declined = asking();
     declined.deliver(1, 0);
