@@ -20,6 +20,7 @@ use crate::storage::doubt::Doubt;
 use crate::storage::notes::FoundNotes;
 use crate::storage::segments::Segments;
 use crate::storage::wal::Wal;
+use crate::storage::witness::Witness;
 use crate::timeline::store::Timelines;
 use crate::wire::PeerMessage;
 use bytes::Bytes;
@@ -54,6 +55,7 @@ pub struct Context {
     pub rng: Rng,
     pub out: Outbox,
     pub wal: Wal,
+    pub witness: Witness,
     pub cell: Cell,
     pub failure_detector: FailureDetector,
     pub reach: Reach,
@@ -96,6 +98,7 @@ impl Context {
             rng: Rng::with_seed(config.seed),
             out: Outbox::default(),
             wal: Wal::default(),
+            witness: Witness::new(config.has_bucket, now),
             cell: Cell::new(&config),
             failure_detector: FailureDetector::new(config.failure_timeout, now),
             reach: Reach::default(),
@@ -164,6 +167,13 @@ impl Context {
         let (ages, (incarnation, age)) = (&mut self.cell.register.ages, self.wal.saved_age);
         ages.note(self.config.id, incarnation, age);
         self.out.sender.age = if incarnation == self.out.sender.incarnation { age } else { 0 };
+    }
+
+    /// Whether the bucket may be about to show that this disk has forgotten some of the group. A blank one needs no telling.
+    pub fn awaits_witness(&mut self, group: GroupId) -> bool {
+        !self.wal.notes.has_taken_part(group)
+            && self.wal.doubt_about(group).is_none()
+            && self.witness.is_awaited(self.now)
     }
 
     /// Lets a replica fetch a log from its peers until `until`. Returns false if it must wait.

@@ -12,6 +12,7 @@ pub use crate::recovery::answer::{Answer, Holding, Tombstone};
 pub use crate::recovery::caveats::Caveats;
 pub use crate::recovery::damage::Extent;
 pub use crate::recovery::survey::{Absence, Survey};
+pub use crate::storage::witness::AgeRecord;
 pub use crate::wire::{Kind, RaftMessage};
 
 use crate::cell::register::Register;

@@ -70,6 +70,8 @@ pub struct Config {
     pub periodic_uploads: bool,
     /// Whether this host leads new matches only if no other host can.
     pub avoid_leading: bool,
+    /// Whether the archive is a bucket, which does not go back with the disks, and so takes [`Job::Witness`].
+    pub has_bucket: bool,
     /// The newest format that this host will speak.
     pub format_max: Format,
 }
@@ -96,6 +98,7 @@ impl Config {
             snapshot_cache_bytes: 128 << 20,
             periodic_uploads: false,
             avoid_leading: false,
+            has_bucket: false,
             format_max: Format::NEWEST,
         }
     }
@@ -248,6 +251,8 @@ pub enum Job {
     /// Find out whether the archive has any of this match, and if so finish archiving it from what
     /// is there. The folders of `lost_hosts` are gone for good, and need not answer.
     AskArchive { room: MatchId, term: u64, lost_hosts: Vec<NodeId> },
+    /// Replace what the bucket holds for this host in this founding, or read it if there is nothing to store.
+    Witness { founding: FoundingId, to_store: Option<Bytes> },
     /// Put a snapshot in the archive, which may have it already.
     ArchiveSnapshot { task: SnapshotTask, packed: Bytes },
     /// Read a snapshot's packed bytes from the archive. Their length is not known.
@@ -328,6 +333,8 @@ pub enum Done {
         term: u64,
         answer: InArchive,
     },
+    /// What the bucket now holds for this host, which may be no bytes. It is `None` if the request failed.
+    Witnessed(Option<Bytes>),
     /// `ok` is set only if the archive holds the snapshot durably.
     SnapshotArchived {
         task: SnapshotTask,

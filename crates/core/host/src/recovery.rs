@@ -319,6 +319,7 @@ impl Recovery {
     pub fn tick(&mut self, cx: &mut Context) -> Progress {
         if let Some(survey) = self.survey(cx)
             && self.has_all_answers(&survey, cx)
+            && !self.waits_for_witness(&survey, cx)
             && self.is_repaired(&survey, cx)
             && !self.waits_for_holds(&survey, cx)
             && !self.choose_log(&survey, cx)
@@ -411,6 +412,12 @@ impl Recovery {
             self.next_warning = cx.now + WARN_EVERY;
             tracing::warn!(group = %self.group, waiting_for = ?self.waiting_for, "cannot recover until these hosts answer");
         }
+    }
+
+    /// Whether only the bucket could tell this start from one on backups, and has yet to answer.
+    fn waits_for_witness(&self, survey: &Survey, cx: &mut Context) -> bool {
+        survey.best().is_some_and(|best| !survey.is_vouched_for(best))
+            && cx.awaits_witness(self.group)
     }
 
     /// Whether the best log of a complete survey is good enough to go on from. If it is not, this

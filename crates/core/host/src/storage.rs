@@ -10,3 +10,4 @@ pub mod refusals;
 pub mod restored;
 pub mod segments;
 pub mod wal;
+pub mod witness;

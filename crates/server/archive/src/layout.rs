@@ -14,11 +14,12 @@
 //! cells/<cell>/marks/<cluster>                 in a folder: whose it is
 //! cells/<cell>/foundings/<number>              one for each time that the cell was founded
 //! cells/<cell>/tokens/<number>                 left by a host to find out who shares its store
+//! witness/<cell>/<founding>/<host>             in a bucket: how far that host's disk has come
 //! ```
 
 use crate::{Attachment, Name};
 use ironfield_protocol::api::Relative;
-use ironfield_protocol::{CellId, GroupId};
+use ironfield_protocol::{CellId, FoundingId, GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
 pub const REPLAYS: &str = "replays";
@@ -108,6 +109,10 @@ pub fn foundings_path(cell: CellId) -> String {
 
 pub fn tokens_path(cell: CellId) -> String {
     format!("{CELLS}/{cell}/tokens")
+}
+
+pub fn age_record_path(cell: CellId, founding: FoundingId, host: NodeId) -> String {
+    format!("witness/{cell}/{founding}/{host}")
 }
 
 pub fn path(cell: CellId, name: Name) -> String {

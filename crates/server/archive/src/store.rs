@@ -6,6 +6,7 @@ mod index;
 mod marks;
 mod sweep;
 mod tokens;
+mod witness;
 mod writes;
 
 pub use feed::NextBatches;

@@ -4,7 +4,7 @@ use crate::mailbox::{Mailbox, Message};
 use bytes::Bytes;
 use ironfield_core_host::{Done, Evidence, EvidenceTask, InArchive, SnapshotTask};
 use ironfield_protocol::api::MatchStatus;
-use ironfield_protocol::{MatchId, NodeId};
+use ironfield_protocol::{FoundingId, MatchId, NodeId};
 use ironfield_server_storage::Blob;
 use std::sync::Arc;
 
@@ -23,6 +23,23 @@ pub enum ArchiveJob {
     Ask(Question),
     Snapshot(SnapshotJob),
     Evidence(EvidenceJob),
+    Witness(WitnessJob),
+}
+
+/// This host's record in the bucket, to store or to read. Dropping it sends `held` to the core.
+pub struct WitnessJob {
+    pub founding: FoundingId,
+    /// The bytes to store, or `None` if they are to be read.
+    pub to_store: Option<Bytes>,
+    /// The bytes, once they are stored or read.
+    pub held: Option<Bytes>,
+    pub(crate) mailbox: Mailbox,
+}
+
+impl Drop for WitnessJob {
+    fn drop(&mut self) {
+        self.mailbox.post(Message::Done(Done::Witnessed(self.held.take())));
+    }
 }
 
 /// Evidence of a divergence to store. Dropping it answers the core, with a failure unless `is_stored` has been set.

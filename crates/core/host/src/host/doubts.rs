@@ -3,6 +3,7 @@
 use crate::host::state::Host;
 use crate::storage::doubt::Loss;
 use crate::wire::PeerMessage;
+use bytes::Bytes;
 use ironfield_protocol::NodeId;
 use ironfield_protocol::format::Format;
 use std::time::Duration;
@@ -15,7 +16,7 @@ impl Host {
     /// has recovered since has made up for it, and every other may have come further than it knows.
     pub(super) fn own_up(&mut self) {
         cov_mark::hit!(witness_showed_that_the_disk_is_old);
-        tracing::warn!("other hosts have heard this one save more than its disk has: it is old");
+        tracing::warn!("the bucket or other hosts have heard this one save more than its disk has: it is old");
         self.has_owned_up = true;
         let cx = &mut self.cx;
         cx.wal.begin_doubt();
@@ -26,6 +27,21 @@ impl Host {
             }
         }
         cx.wal.add_ages(&cx.cell.register.ages);
+    }
+
+    /// Reads from the bucket how far this host had come, or records there how far it has.
+    pub(super) fn ask_witness(&mut self) {
+        let cx = &mut self.cx;
+        if let Some(job) = cx.witness.request(cx.now, cx.config.id, &cx.wal) {
+            cx.out.job(job);
+        }
+    }
+
+    pub(super) fn on_witnessed(&mut self, held: Option<Bytes>) {
+        let cx = &mut self.cx;
+        if let Some(register) = cx.witness.on_answer(cx.now, cx.config.id, &cx.wal, held) {
+            self.on_register(register);
+        }
     }
 
     /// Whether a witness has shown, in this run, that the disk is old.

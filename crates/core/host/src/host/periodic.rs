@@ -45,6 +45,7 @@ impl Host {
         self.cx.check_network();
         self.review_doubt();
         self.share_doubt();
+        self.ask_witness();
         let needed = self.cx.wal.notes.oldest_incarnation_needed();
         self.cx.cell.register.ages.trim(self.cx.config.id, needed);
         self.cx.wal.add_ages(&self.cx.cell.register.ages);

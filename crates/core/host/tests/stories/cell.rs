@@ -97,6 +97,11 @@ pub struct Cell {
     /// While this is set, no host can store a peer's copy of a damaged segment.
     pub repairs_fail: bool,
     pub archive_is_down: bool,
+    /// What each host has recorded in the bucket, and how many requests they have made of it.
+    pub age_records: BTreeMap<NodeId, Vec<u8>>,
+    pub witness_requests: usize,
+    /// These hosts' requests for their records fail.
+    pub far_from_the_bucket: BTreeSet<NodeId>,
     /// Whether one folder of the archive is out of reach.
     pub archive_lacks_a_host: bool,
     pub archived: BTreeSet<MatchId>,
@@ -650,6 +655,13 @@ impl Cell {
                 self.archived.extend(ok.then_some(room));
                 self.replays.extend((ok && !status.turns_lost).then_some(room));
                 Done::Archived { room, ok }
+            }
+            Job::Witness { to_store, .. } => {
+                self.witness_requests += 1;
+                let is_reached = !self.far_from_the_bucket.contains(&host);
+                self.age_records.extend(to_store.filter(|_| is_reached).map(|it| (host, it.into())));
+                let held = self.age_records.get(&host).cloned().unwrap_or_default();
+                Done::Witnessed(is_reached.then(|| held.into()))
             }
             Job::AskArchive { room, term, .. } => {
                 let answer = match self.archived.contains(&room) {

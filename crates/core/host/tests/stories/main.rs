@@ -36,6 +36,7 @@ mod timelines;
 mod unanimity;
 mod untraced;
 mod uploads;
+mod witness;
 
 use cell::{Cell, Disk, MATCH_BYTES_MAX, create_call};
 use ironfield_core_host::{Call, Input, Refusal, Reply};

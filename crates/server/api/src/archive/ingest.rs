@@ -45,7 +45,7 @@ impl Node {
     async fn archive(&self, job: ArchiveJob, slots: &Semaphore) {
         let Some(Host { archive, .. }) = &self.host else { return };
         let _slot = match job {
-            ArchiveJob::Evidence(_) => None,
+            ArchiveJob::Evidence(_) | ArchiveJob::Witness(_) => None,
             _ => slots.acquire().await.ok(),
         };
         match job {
@@ -79,6 +79,15 @@ impl Node {
                     tracing::warn!(%id, %error, "the archive cannot take a divergence's evidence");
                 }
             },
+            ArchiveJob::Witness(mut job) => {
+                let (store, founding) = (archive.store(), job.founding);
+                let held = match job.to_store.take() {
+                    Some(it) => store.write_age_record(founding, it.clone()).await.map(|()| it),
+                    None => store.read_age_record(founding).await,
+                };
+                job.held = held.ok();
+                metrics::gauge!("ironfield_witness_failing").set(u8::from(job.held.is_none()));
+            }
             ArchiveJob::Ask(mut question) => {
                 let id = question.room;
                 match archive.complete_match(self, id, &question.lost_hosts).await {

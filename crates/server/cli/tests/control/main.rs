@@ -57,5 +57,6 @@ mod stolen_keys;
 mod timelines;
 mod upgrades;
 mod wiped_hosts;
+mod witness;
 mod write_once;
 mod zones;

@@ -14,7 +14,7 @@ mod writer;
 pub use scrub::Scrubbed;
 
 use crate::Tuning;
-use crate::archive::{ArchiveJob, Archiver, EvidenceJob, Question, Receipt, SnapshotJob};
+use crate::archive::{ArchiveJob, Archiver, EvidenceJob, Question, Receipt, SnapshotJob, WitnessJob};
 use crate::mailbox::{Caller, Download, Mailbox, Message};
 use budget::Class;
 use bytes::Bytes;
@@ -174,6 +174,14 @@ impl Jobs {
                     let mailbox = reader.mailbox.clone();
                     let job = EvidenceJob { task, evidence, packed, is_stored: false, mailbox };
                     archiver(ArchiveJob::Evidence(job));
+                });
+            }
+            Job::Witness { founding, to_store } => {
+                let archiver = self.archiver.clone();
+                run(&self.archive, move |reader| {
+                    let mailbox = reader.mailbox.clone();
+                    let job = WitnessJob { founding, to_store, held: None, mailbox };
+                    archiver(ArchiveJob::Witness(job));
                 });
             }
             Job::AskArchive { room, term, lost_hosts } => {

@@ -24,6 +24,9 @@ fn layouts_are_as_recorded() {
             .add::<State>("checkpoint")
             .add::<Command>("command")
             .add::<PeerFrame>("peer message");
+        if layouts.format() >= Format(3) {
+            layouts.add::<crate::storage::witness::AgeRecord>("age record");
+        }
     });
 }
 

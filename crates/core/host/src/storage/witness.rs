@@ -1,0 +1,108 @@
+//! The cell's bucket as a witness of how far this host's disk has come.
+//!
+//! The other hosts are witnesses too ([`ages`](crate::cell::ages)), but they forget what they have heard if they
+//! all go back to backups together. The bucket is like one more peer, which hears a frame every few seconds and is in
+//! no backup. `journal/witness.md` has the argument.
+
+use crate::cell::ages::Age;
+use crate::cell::incarnation::Incarnation;
+use crate::cell::register::Register;
+use crate::interface::Job;
+use crate::storage::wal::Wal;
+use bytes::Bytes;
+use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::{Digest, FoundingId, NodeId, Time};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// The least time between two of a host's requests. A backup that lacks less than this may pass.
+const ASK_EVERY: Duration = Duration::from_secs(2);
+
+/// How long surveys wait for a bucket that does not answer. Matches must not depend on it.
+const AWAITED_FOR: Duration = Duration::from_secs(5);
+
+/// What a host keeps in the bucket: an age that it has synced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AgeRecord {
+    founding: FoundingId,
+    host: NodeId,
+    pub saved: (Incarnation, Age),
+}
+
+impl AgeRecord {
+    /// The digest keeps a flipped bit from accusing a sound disk.
+    fn encode(self, format: Format) -> Bytes {
+        let body = format.tagged(&self);
+        [&body[..], &Digest::of(&body).0].concat().into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<AgeRecord> {
+        let (body, &digest) = bytes.split_last_chunk()?;
+        let (_, record) = Format::REHEARSAL.read_tagged(body).ok()?;
+        (Digest::of(body) == Digest(digest)).then_some(record)
+    }
+
+    /// The register of a peer that has heard only this.
+    fn as_register(self) -> Register {
+        let AgeRecord { founding, host, saved: (incarnation, age) } = self;
+        let mut register = Register { founding: Some(founding), ..Register::default() };
+        register.incarnations.merge([(host, incarnation)]);
+        register.ages.note(host, incarnation, age);
+        register
+    }
+}
+
+/// One run's dealings with the bucket. It reads its record once, and from then on only writes it.
+#[derive(Default)]
+pub struct Witness {
+    /// Set if there is a bucket, until it has said what it holds.
+    is_unread: bool,
+    /// Since when a survey has waited for that.
+    awaited_since: Option<Time>,
+    /// The age that the bucket is known to hold.
+    recorded: (Incarnation, Age),
+    /// When the next request may be made. It is `None` while one is unfinished, and if there is no bucket.
+    next_request: Option<Time>,
+}
+
+impl Witness {
+    pub fn new(exists: bool, now: Time) -> Witness {
+        Witness { is_unread: exists, next_request: exists.then_some(now), ..Witness::default() }
+    }
+
+    /// The request that is due, if any is. Nothing is written before the read, or an old disk would replace the
+    /// evidence against it.
+    pub fn request(&mut self, now: Time, host: NodeId, wal: &Wal) -> Option<Job> {
+        let founding = wal.notes.register().founding?;
+        // Until this run's first sync, the age is that of files which a killed run may have left unsynced.
+        let has_news = wal.is_logged(1)
+            && wal.saved_age.1 > 0
+            && wal.saved_age > self.recorded
+            && Needs::<3>::met_by(wal.format).is_some();
+        self.next_request.take_if(|at| now >= *at && (self.is_unread || has_news))?;
+        let record = AgeRecord { founding, host, saved: wal.saved_age };
+        let to_store = (!self.is_unread).then(|| record.encode(wal.format));
+        Some(Job::Witness { founding, to_store })
+    }
+
+    /// Takes the outcome of a request. If that has read a record of `host`, this returns it as a peer's register.
+    pub fn on_answer(
+        &mut self,
+        now: Time,
+        host: NodeId,
+        wal: &Wal,
+        held: Option<Bytes>,
+    ) -> Option<Register> {
+        self.next_request = Some(now + ASK_EVERY);
+        let (held, founding) = (held?, wal.notes.register().founding?);
+        let was_unread = std::mem::take(&mut self.is_unread);
+        let record = AgeRecord::decode(&held).filter(|it| (it.founding, it.host) == (founding, host))?;
+        self.recorded = record.saved;
+        was_unread.then(|| record.as_register())
+    }
+
+    /// Whether a survey that would rely on an unproven disk should wait a little longer for the bucket.
+    pub fn is_awaited(&mut self, now: Time) -> bool {
+        self.is_unread && now - *self.awaited_since.get_or_insert(now) < AWAITED_FOR
+    }
+}

@@ -1,0 +1,78 @@
+//! A cell's bucket tells backups of every disk from a power cut.
+
+use crate::archive::{plan_s3, start_s3};
+use crate::lab::{Lab, until};
+use ironfield_loadtest::cluster::{ChildGuard, disk};
+use ironfield_protocol::{CutOffReason, MatchId};
+
+fn playing() -> (Lab, ChildGuard, MatchId) {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let s3 = start_s3(&lab, address);
+    let lab = lab.with_cell("--archive s3://bucket");
+    let id = lab.api(1).create_running("witnessed");
+    (lab, s3, id)
+}
+
+/// Waits until each host has recorded an age that it has reached by now. The first new record may be an older one.
+fn await_records(lab: &Lab) {
+    let read = || {
+        let founding = std::fs::read_dir(lab.path("s3/bucket/witness/0")).ok()?.next()?.ok()?;
+        let records = (1..=3).map(|host| std::fs::read(founding.path().join(host.to_string())));
+        records.collect::<Result<Vec<_>, _>>().ok()
+    };
+    let mut last = until("every host has a record", read);
+    for _ in 0..2 {
+        let are_new = |now: &Vec<_>| now.iter().zip(&last).all(|(now, last)| now != last);
+        last = until("every record is replaced", || read().filter(are_new));
+    }
+}
+
+fn cut_power(lab: &mut Lab) {
+    (1..=3).for_each(|host| lab.switch(host, "power_loss"));
+    (1..=3).for_each(|host| lab.kill(host));
+}
+
+#[test]
+fn backups_of_every_disk_are_exposed_though_all_have_rebooted_and_no_player_returns() {
+    let (mut lab, _s3, id) = playing();
+    let copy = |lab: &Lab, from: &str, to: &str| {
+        let path = |name, host| lab.path(&format!("{name}-{host}"));
+        (1..=3).for_each(|host| disk::copy(&path(from, host), &path(to, host)).unwrap());
+    };
+    (1..=3).for_each(|host| lab.signal(host, libc::SIGSTOP));
+    copy(&lab, "data", "backup");
+    (1..=3).for_each(|host| lab.signal(host, libc::SIGCONT));
+    let younger = lab.api(1).create_running("younger");
+    await_records(&lab);
+    cut_power(&mut lab);
+    copy(&lab, "backup", "data");
+    (1..=3).for_each(|host| lab.start(host));
+
+    lab.await_problem(1, &format!("Group {} stands still", id.group()));
+    for id in [id, younger] {
+        assert_eq!(lab.api(1).call(&format!("GET /v1/matches/{id}")).status, 503);
+    }
+    lab.run_ok(1, &format!("admin accept-damage {}", id.group()));
+    let status = lab.api(1).status_once(id, |status| status.cut_off.is_some());
+    assert_eq!(status.cut_off.unwrap().reason, CutOffReason::Sealed);
+}
+
+#[test]
+fn a_true_power_cut_is_not_taken_for_backups_and_needs_no_bucket() {
+    let (mut lab, s3, id) = playing();
+    await_records(&lab);
+    let mut s3 = Some(s3);
+    for _with_the_bucket_and_then_without in 0..2 {
+        cut_power(&mut lab);
+        (1..=3).for_each(|host| lab.start(host));
+        lab.api(1).status_once(id, |status| status.held);
+        drop(s3.take());
+    }
+    let turns = lab.api(1).status_once(id, |_| true).room.turns;
+    lab.api(1).status_once(id, |status| !status.held && status.room.turns > turns);
+    for host in 1..=3 {
+        let log = std::fs::read_to_string(lab.path(&format!("node-{host}.log"))).unwrap();
+        assert!(log.contains("no restart marker") && !log.contains("it is old"), "{log}");
+    }
+}
