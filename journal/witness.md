@@ -1,0 +1,88 @@
+# The bucket as a witness of each disk's age
+
+## The problem
+
+Hosts tell each other how many batches they have synced, which is their *age*, so a host that comes back on a backup is found out by
+any peer that heard it later. If all of them go back together and reboot, every witness has gone back too. The cell then sees a
+power cut, and only [a hold](hold.md) stands between it and other turns under old numbers. A hold cannot help a player who returns
+late or a spectator, and it knows nothing of a revoked pass or a younger match.
+
+A bucket is in no host's backup.
+
+## The decision
+
+**The bucket is one more peer, which hears one frame every two seconds.**
+
+1. A host keeps one object, `witness/<cell>/<founding>/<host>`, with its incarnation and the age that it has *synced*. It replaces that
+   at most every 2 s, and only if the age has changed. Nothing waits for the write.
+2. Each run reads the object once, before it writes any, and treats it as a peer's register. If the disk lacks that age, the host owns up,
+   by the code that it runs when a peer tells it so.
+3. Until that read, a replica that is not current answers no survey, and finishes none that lacks a current majority. It waits 5 s at
+   most, from when a survey first needs it.
+
+All that follows is as it was for backups that a marker or a peer exposes. One old disk is repaired from the others. Two stop their
+group before it has a leader, so it welcomes no pass, serves no snapshot and denies no match. The operator brings a newer disk, or seals the group.
+
+No message, log record, command or rule of a hold changes. The rules are in `crates/core/host/src/storage/witness.rs`.
+
+## Why it cannot accuse a sound disk
+
+A record says only that this host, in this founding, has synced so many batches in this incarnation. It is written after the sync,
+so it is true for ever, wherever and whenever it is found. A disk that has kept what it synced has that age, or has dropped the
+incarnation as too old, and then `Past::forgotten` ignores it.
+
+| What happens | Why no sound disk is accused |
+|---|---|
+| The power fails in the middle of a batch | That batch was never recorded. |
+| A run is killed, and the next reads its unsynced batches from the page cache | A run records nothing until its own first sync, which holds its whole past. |
+| A deposed leader has saved turns that were never committed | The record is of batches, and names no entry. Dropping those turns only adds a batch. |
+| A write is delayed, repeated or reordered, or lands though it failed | An earlier record is still true. |
+| The bucket is emptied, restored, copied in part, or moved and moved back | The record is missing or earlier. The next write mends that. |
+| The object is damaged, or copied under another name | It holds a digest, its host and its founding, and is otherwise ignored. |
+| The cell is founded again on its old bucket | The founding differs. |
+| A new host takes a removed one's id | Its blank disk has owned up to all incarnations before the removal. |
+| A host runs an older build for a while | Its record only gets stale. Nothing is written before format 3, so a mixed cell is as it was. |
+| Clocks are wrong | No date is used. |
+
+A true power cut therefore costs one read, or 5 s if the bucket is down, and the hold's own time begins after that. A restart with a marker
+and a rolling reboot never wait, since a current majority vouches for the log.
+
+## The options
+
+| Option | Why not |
+|---|---|
+| Record each group's commit index, and cut off its held rooms | It would need no `accept-damage`. But a group's record changes hands with its leader, so every host's must be read. Positions must be compared across holds, seals and forced changes of members. A group that no backup knows is never looked up, and the key group has no room to cut off. |
+| Record each match's turn, or each revocation | Requests would grow with the matches. |
+| Answer a revocation only once it is recorded | Officials could remove no cheat while the archive is down. With a timeout it gains only the last 2 s. |
+| Wait for the bucket for as long as it takes | Every match would need the archive after a power cut, which may well have taken the bucket too. |
+| Read it, but make no survey wait | A replica that has recovered has, for all that it knows, made up for what it forgot. The survey usually wins that race. |
+| Make only a host's own surveys wait | The first host to be exposed goes on, as the one old disk beside two that seem sound. The second then does the same, and they are a majority. |
+| etcd as well | Only leagues have it, it often shares machines and backups with the hosts, and a thousand hosts would make 500 synced writes a second in it. The core does not know what the store is, so it could be added. |
+| Archive folders | They go back with the disks. |
+
+## What is left
+
+- A cell whose archive is in folders has no witness, nor has one before format 3.
+- Backups pass if they lack only the last 2 s or so before the hosts stopped, or only what was saved while the bucket was down or being moved.
+- They pass if the bucket is silent for 5 s when the hosts start. The read is repeated, and a host that then learns the truth logs it, but its
+  groups have gone on to their holds.
+
+In each case the hold works as before.
+
+## Two given-up hosts that run on
+
+This is not built. `accept-loss` could leave a fence in the bucket, for hosts to read while a peer is silent. But
+[lost-hosts-run-on](../docs/known-issues.md#lost-hosts-run-on) is about copies in *folders* that only the lost hosts have, or that they have missed. A cell with
+a bucket has no such copies, and a cell with folders has no bucket.
+
+A fence in etcd would reach some of those cells. It is sound only if a host that cannot read it serves nothing, since a partition that hides
+a peer may hide etcd too. One dead host beside an outage of etcd would then stop the archive. A fence that is heeded only when it can be read promises nothing.
+
+## What it costs
+
+- A busy host makes 43,200 writes of under 100 bytes a day, whatever its matches. An idle one makes one whenever it rewrites a log, which is every 90 s for each group.
+  A bucket that keeps versions needs a rule that expires the old ones.
+- Backups of a whole cell now always need `accept-damage`, as they did without a reboot. That also seals groups that had lost nothing.
+- A disk that drops writes which it has reported as synced is an old disk. If two of a group's do so in a power cut, and a record falls among those writes,
+  the group now stops where it would have held.
+- A copy of a cell that is started on the original's bucket writes the original's records, as it does its results.
