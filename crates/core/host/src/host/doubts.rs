@@ -16,7 +16,9 @@ impl Host {
     /// has recovered since has made up for it, and every other may have come further than it knows.
     pub(super) fn own_up(&mut self) {
         cov_mark::hit!(witness_showed_that_the_disk_is_old);
-        tracing::warn!("the bucket or other hosts have heard this one save more than its disk has: it is old");
+        tracing::warn!(
+            "the bucket or other hosts have heard this one save more than its disk has: it is old"
+        );
         self.has_owned_up = true;
         let cx = &mut self.cx;
         cx.wal.begin_doubt();

@@ -35,6 +35,7 @@ impl Host {
                 cx.stats.segments_repaired += u64::from(ok);
                 self.replicas.wake(id.group);
             }
+            Done::Witnessed(held) => self.on_witnessed(held),
             Done::Read { token, blocks } => self.on_read(token, blocks),
             Done::ReportsScanned { token, answer } => self.on_reports_scanned(token, answer),
             Done::SnapshotChecked { token, checked } => self.on_snapshot_checked(token, checked),

@@ -96,7 +96,8 @@ impl Witness {
         self.next_request = Some(now + ASK_EVERY);
         let (held, founding) = (held?, wal.notes.register().founding?);
         let was_unread = std::mem::take(&mut self.is_unread);
-        let record = AgeRecord::decode(&held).filter(|it| (it.founding, it.host) == (founding, host))?;
+        let record =
+            AgeRecord::decode(&held).filter(|it| (it.founding, it.host) == (founding, host))?;
         self.recorded = record.saved;
         was_unread.then(|| record.as_register())
     }

@@ -659,7 +659,8 @@ impl Cell {
             Job::Witness { to_store, .. } => {
                 self.witness_requests += 1;
                 let is_reached = !self.far_from_the_bucket.contains(&host);
-                self.age_records.extend(to_store.filter(|_| is_reached).map(|it| (host, it.into())));
+                self.age_records
+                    .extend(to_store.filter(|_| is_reached).map(|it| (host, it.into())));
                 let held = self.age_records.get(&host).cloned().unwrap_or_default();
                 Done::Witnessed(is_reached.then(|| held.into()))
             }

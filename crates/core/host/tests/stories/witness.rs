@@ -159,7 +159,8 @@ fn a_bucket_that_is_down_delays_a_power_cut_by_five_seconds_and_a_rolling_reboot
 #[test]
 fn a_new_cell_does_not_wait_for_its_bucket() {
     let mut cell = Cell::default();
-    (cell.configure, cell.far_from_the_bucket) = (Some(|it| it.has_bucket = true), HOSTS.into());
+    cell.configure = Some(|config| config.has_bucket = true);
+    cell.far_from_the_bucket = HOSTS.into();
     cell.disks = HOSTS.map(|host| (host, Disk::default())).into();
     reboot(&mut cell);
     cell.run_ms(1000);

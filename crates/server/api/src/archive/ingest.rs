@@ -80,13 +80,7 @@ impl Node {
                 }
             },
             ArchiveJob::Witness(mut job) => {
-                let (store, founding) = (archive.store(), job.founding);
-                let held = match job.to_store.take() {
-                    Some(it) => store.write_age_record(founding, it.clone()).await.map(|()| it),
-                    None => store.read_age_record(founding).await,
-                };
-                job.held = held.ok();
-                metrics::gauge!("ironfield_witness_failing").set(u8::from(job.held.is_none()));
+                job.held = archive.store().witness(job.founding, job.to_store.take()).await;
             }
             ArchiveJob::Ask(mut question) => {
                 let id = question.room;

@@ -1,17 +1,18 @@
 //! A cell's bucket tells backups of every disk from a power cut.
 
-use crate::archive::{plan_s3, start_s3};
+use crate::archive::{end, plan_s3, start_s3};
 use crate::lab::{Lab, until};
+use crate::player::play;
 use ironfield_loadtest::cluster::{ChildGuard, disk};
-use ironfield_protocol::{CutOffReason, MatchId};
+use ironfield_protocol::CutOffReason;
+use ironfield_protocol::api::Created;
+use serde_json::json;
 
-fn playing() -> (Lab, ChildGuard, MatchId) {
+fn cell_with_a_bucket() -> (Lab, ChildGuard) {
     let mut lab = Lab::new(false);
     let address = plan_s3(&mut lab);
     let s3 = start_s3(&lab, address);
-    let lab = lab.with_cell("--archive s3://bucket");
-    let id = lab.api(1).create_running("witnessed");
-    (lab, s3, id)
+    (lab.with_cell("--archive s3://bucket"), s3)
 }
 
 /// Waits until each host has recorded an age that it has reached by now. The first new record may be an older one.
@@ -35,7 +36,8 @@ fn cut_power(lab: &mut Lab) {
 
 #[test]
 fn backups_of_every_disk_are_exposed_though_all_have_rebooted_and_no_player_returns() {
-    let (mut lab, _s3, id) = playing();
+    let (mut lab, _s3) = cell_with_a_bucket();
+    let id = lab.api(1).create_running("witnessed");
     let copy = |lab: &Lab, from: &str, to: &str| {
         let path = |name, host| lab.path(&format!("{name}-{host}"));
         (1..=3).for_each(|host| disk::copy(&path(from, host), &path(to, host)).unwrap());
@@ -60,19 +62,27 @@ fn backups_of_every_disk_are_exposed_though_all_have_rebooted_and_no_player_retu
 
 #[test]
 fn a_true_power_cut_is_not_taken_for_backups_and_needs_no_bucket() {
-    let (mut lab, s3, id) = playing();
+    let (mut lab, s3) = cell_with_a_bucket();
+    let Created { status, passes } = lab.api(1).create("duel", json!({}));
+    let players = Vec::from_iter(passes.iter().map(|pass| play(pass, true)));
+    let (id, mut s3) = (status.id, Some(s3));
+    let advance = |lab: &Lab| {
+        let turns = lab.api(1).status_once(id, |_| true).room.turns;
+        lab.api(1).status_once(id, |status| status.room.turns > turns + 10);
+    };
+    advance(&lab);
     await_records(&lab);
-    let mut s3 = Some(s3);
     for _with_the_bucket_and_then_without in 0..2 {
         cut_power(&mut lab);
         (1..=3).for_each(|host| lab.start(host));
-        lab.api(1).status_once(id, |status| status.held);
+        advance(&lab);
         drop(s3.take());
     }
-    let turns = lab.api(1).status_once(id, |_| true).room.turns;
-    lab.api(1).status_once(id, |status| !status.held && status.room.turns > turns);
+    end(&lab.api(1), id);
+    let worlds = Vec::from_iter(players.into_iter().map(|it| it.join().unwrap().hash()));
+    assert_eq!(worlds, [worlds[0]; 2]);
     for host in 1..=3 {
         let log = std::fs::read_to_string(lab.path(&format!("node-{host}.log"))).unwrap();
-        assert!(log.contains("no restart marker") && !log.contains("it is old"), "{log}");
+        assert!(!log.contains("it is old"), "{log}");
     }
 }

@@ -14,7 +14,9 @@ mod writer;
 pub use scrub::Scrubbed;
 
 use crate::Tuning;
-use crate::archive::{ArchiveJob, Archiver, EvidenceJob, Question, Receipt, SnapshotJob, WitnessJob};
+use crate::archive::{
+    ArchiveJob, Archiver, EvidenceJob, Question, Receipt, SnapshotJob, WitnessJob,
+};
 use crate::mailbox::{Caller, Download, Mailbox, Message};
 use budget::Class;
 use bytes::Bytes;
