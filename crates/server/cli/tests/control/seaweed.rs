@@ -70,7 +70,8 @@ impl Seaweed {
         self.keys(prefix).iter().for_each(|key| drop(self.send(Method::DELETE, key, "").unwrap()));
     }
 
-    /// The first lines of the requests that the hosts make during `work`, but for their regular reads of the mark.
+    /// The first lines of the requests that the hosts make during `work`, but for their regular reads of the mark
+    /// and writes of their ages.
     pub fn requests_during(&self, work: impl FnOnce()) -> Vec<String> {
         self.requests.lock().unwrap().clear();
         let began = std::time::Instant::now();
@@ -78,7 +79,10 @@ impl Seaweed {
         let requests = std::mem::take(&mut *self.requests.lock().unwrap());
         let mut regular = 0..3 * (2 + began.elapsed().as_secs() / 5);
         let is_regular = |line: &str| line.starts_with("GET /bucket/cells/0/mark ");
-        requests.into_iter().filter(|it| !(is_regular(it) && regular.next().is_some())).collect()
+        let mut ages = 0..3 * (1 + began.elapsed().as_secs() / 2);
+        let is_an_age = |line: &str| line.starts_with("PUT /bucket/witness/");
+        let others = requests.into_iter().filter(|it| !(is_an_age(it) && ages.next().is_some()));
+        others.filter(|it| !(is_regular(it) && regular.next().is_some())).collect()
     }
 }
 
