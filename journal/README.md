@@ -57,6 +57,7 @@ before the first release.
 | [seal](seal.md) | A group that may have lost a saved turn never closes another. |
 | [issued-ids](issued-ids.md) | A group's id shows that its cell issued it, so no silence can deny its matches. |
 | [hold](hold.md) | After a power cut, a room hears its players before it closes a turn. |
+| [witness](witness.md) | A cell's bucket remembers how far each disk had come, and so tells backups from a power cut. |
 | [repair](repair.md) | Damaged logs are reassembled from the pieces on all disks. |
 | [formats](formats.md) | One format number versions all that servers store and send. |
 | [archive](archive.md) | A match leaves its replicas only once the archive holds it safely. |
