@@ -10,7 +10,9 @@ use ironfield_core_host::{
     BatchNumber, Block, Marker, Restored, SegmentFile, SegmentId, SegmentNumber,
 };
 use ironfield_protocol::{FoundingId, GroupId, MatchId, frame};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
 use std::time::Duration;
 
 /// What can happen to a disk while its host is down.
@@ -115,6 +117,10 @@ pub struct Disk {
     left_behind: Option<(Files, Option<Marker>)>,
     /// All that the host has synced, whatever has become of the files since.
     pub saved: Past,
+    /// What the cell's bucket holds about this host. No fault of the disk touches it, and a double shares it.
+    pub age_records: Rc<RefCell<BTreeMap<FoundingId, Bytes>>>,
+    /// Whether a read of those has failed, so that its host may have gone on without them.
+    pub has_missed_its_record: bool,
     /// How long a sync takes, if the disk is slow.
     pub slow: Option<Duration>,
     pub stalls_segments: bool,
