@@ -16,7 +16,7 @@ use crate::scenario::{Scenario, pick};
 use crate::sim::{Sim, World};
 use crate::tally;
 use fastrand::Rng;
-use ironfield_core_host::inspect::{Ages, DiskState, Incarnation, Past, sender_age};
+use ironfield_core_host::inspect::{AgeRecord, Ages, DiskState, Incarnation, Past, sender_age};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{NodeId, Time, TurnNumber};
 use std::time::Duration;
@@ -32,6 +32,8 @@ pub struct Rollback {
     pub saved: Past,
     /// The disk's own record of having forgotten, which changes once the host is told that it is old.
     pub owned_up: Incarnation,
+    /// Whether the bucket held a later age when the host started.
+    is_on_record: bool,
 }
 
 /// What one process has heard of the other hosts' ages. The simulator keeps this apart from the
@@ -75,24 +77,33 @@ pub fn note_rollback(machine: usize, disk: &mut Disk, world: &mut World) {
     world.operator.losses.has_restored_format_1 |=
         disk.read_log().adopted_format() == Format::FIRST;
     let past = state.register.ages.of(node(machine)).clone();
+    let record = state
+        .register
+        .founding
+        .and_then(|it| AgeRecord::decode(disk.age_records.borrow().get(&it)?));
+    let is_on_record = record.is_some_and(|it| it.saved.1 > past.age_of(it.saved.0));
     let (hidden, owned_up) = (&mut world.operator.losses.hidden, state.owned_up);
     // A second restore may go forward again, to beyond all that a witness has heard.
     for earlier in hidden.iter_mut().filter(|it| it.machine == machine && it.owned_up >= owned_up) {
         past.iter().for_each(|(incarnation, age)| _ = earlier.past.note(incarnation, age));
+        earlier.is_on_record &= is_on_record;
     }
     let saved = std::mem::take(&mut disk.saved);
     if !past.forgotten(&saved, Default::default()).is_empty() {
-        hidden.push(Rollback { machine, past: past.clone(), saved, owned_up });
+        hidden.push(Rollback { machine, past: past.clone(), saved, owned_up, is_on_record });
     }
     disk.saved = past;
 }
 
-/// Whether some disk is old, and no running host can know.
+/// Whether some disk is old, and neither a running host nor the bucket can tell it so.
 fn has_an_unwitnessed_rollback(machines: &[Machine], world: &World) -> bool {
     let running = machines.iter().filter(|it| it.is_running_host(world));
     let witnesses: Vec<_> =
         running.filter_map(|it| Some((it.index, &it.host.as_ref()?.witness.heard))).collect();
-    world.operator.losses.hidden.iter().any(|Rollback { machine, past, saved, .. }| {
+    let is_told =
+        |it: &Rollback| it.is_on_record && !machines[it.machine].disk.has_missed_its_record;
+    let mut untold = world.operator.losses.hidden.iter().filter(|it| !is_told(it));
+    untold.any(|Rollback { machine, past, saved, .. }| {
         let forgotten = past.forgotten(saved, Default::default());
         let mut heard = witnesses.iter().filter(|it| world.net.reaches(it.0, *machine));
         !forgotten.is_empty()
