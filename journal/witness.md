@@ -60,12 +60,28 @@ and a rolling reboot never wait, since a current majority vouches for the log.
 | etcd as well | Only leagues have it, it often shares machines and backups with the hosts, and a thousand hosts would make 500 synced writes a second in it. The core does not know what the store is, so it could be added. |
 | Archive folders | They go back with the disks. |
 
+## How it was shown
+
+`--mix ...,witness` gives a simulated cell a bucket that takes up to a second to answer. The oracle checks each record against what the disk has synced,
+and excuses no lost entry if the bucket could have exposed its disk. These are seeds 0 to 119:
+
+| Mix | Holds | Groups that went on from unnoticed backups | Groups that stopped for `accept-damage` | Matches resumed |
+|---|---|---|---|---|
+| `plain,backups` | 627 | 76 | 45 | 73 |
+| `plain,backups,witness` | 638 | 49 | 85 | 80 |
+
+Most backups of that mix are under a second old, and so within the witness's blind spot. One of those runs with a bucket still ended at a changed turn that no player could notice.
+Of eight scripted restores after 4.5 s or more, it exposes all.
+
+Each of seven planted bugs is caught, three by the simulator's `witness` tests and four by the host's stories of that name. On real processes, backups of three
+rebooted hosts stop their group, and two players play through two true power cuts, the second with the bucket dead.
+
 ## What is left
 
 - A cell whose archive is in folders has no witness, nor has one before format 3.
 - Backups pass if they lack only the last 2 s or so before the hosts stopped, or only what was saved while the bucket was down or being moved.
 - They pass if the bucket is silent for 5 s when the hosts start. The read is repeated, and a host that then learns the truth logs it, but its
-  groups have gone on to their holds.
+  groups may have gone on.
 
 In each case the hold works as before.
 
@@ -82,7 +98,7 @@ a peer may hide etcd too. One dead host beside an outage of etcd would then stop
 
 - A busy host makes 43,200 writes of under 100 bytes a day, whatever its matches. An idle one makes one whenever it rewrites a log, which is every 90 s for each group.
   A bucket that keeps versions needs a rule that expires the old ones.
-- Backups of a whole cell now always need `accept-damage`, as they did without a reboot. That also seals groups that had lost nothing.
+- Backups of a whole cell now need `accept-damage`, as they did without a reboot. That also seals groups that had lost nothing.
 - A disk that drops writes which it has reported as synced is an old disk. If two of a group's do so in a power cut, and a record falls among those writes,
   the group now stops where it would have held.
 - A copy of a cell that is started on the original's bucket writes the original's records, as it does its results.
