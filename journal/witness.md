@@ -70,8 +70,13 @@ and excuses no lost entry if the bucket could have exposed its disk. These are s
 | `plain,backups` | 627 | 76 | 45 | 73 |
 | `plain,backups,witness` | 638 | 49 | 85 | 80 |
 
-Most backups of that mix are under a second old, and so within the witness's blind spot. One of those runs with a bucket still ended at a changed turn that no player could notice.
-Of eight scripted restores after 4.5 s or more, it exposes all.
+Most backups of that mix are under two seconds old, and so within the witness's blind spot. One of those runs with a bucket still ended at a changed turn that no player could notice.
+The witness exposes all of eight scripted restores after 4.5 s or more.
+
+Of 1,940 runs of fourteen mixes with a bucket, one fails: seed 1189 of `plain,backups,officials,witness` does not finish in time. Its group has a leader and its hold has ended, but a
+player has vanished while loading a recorded log, and the start apparently waits for it, as in [seed 725959](simulator.md) without a bucket.
+
+All 384 of the host's stories were also run once with a bucket. The 29 that went otherwise are those that need backups to pass unnoticed.
 
 Each of seven planted bugs is caught, three by the simulator's `witness` tests and four by the host's stories of that name. On real processes, backups of three
 rebooted hosts stop their group, and two players play through two true power cuts, the second with the bucket dead.
