@@ -223,10 +223,10 @@ groups:
         annotations: { summary: "{{ $labels.instance }} will fill its disk within four hours" }
 
       - alert: IronfieldArchiveFailing
-        expr: rate(ironfield_archive_failures_total[5m]) > 0
+        expr: rate(ironfield_archive_failures_total[5m]) > 0 or rate(ironfield_witness_failures_total[5m]) > 0
         for: 10m
         labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.instance }} cannot archive ended matches" }
+        annotations: { summary: "{{ $labels.instance }} cannot archive ended matches, or record its disk in the bucket" }
 
       - alert: IronfieldExpiryFailing
         expr: increase(ironfield_archive_expiry_failures_total[1d]) > 1.5

@@ -20,6 +20,12 @@ A bucket is in no host's backup.
 3. Until that read, a replica that is not current answers no survey, and finishes none that lacks a current majority. It waits 5 s at
    most, from when a survey first needs it.
 
+4. A host writes nothing while a replica waits for repair, so that a trial of backups does not get the original disks accused.
+5. A record names the incarnations that led up to it. If every replica has since taken part in another, the cell has gone on without that history, and the record is only replaced.
+
+A review on real processes found the need for the last two. Without them the record was true, but stopped groups that had lost nothing.
+Rule 5 asks about *every* replica, or one create in the moment before the read would hide the backups.
+
 All that follows is as it was for backups that a marker or a peer exposes. One old disk is repaired from the others. Two stop their
 group before it has a leader, so it welcomes no pass, serves no snapshot and denies no match. The operator brings a newer disk, or seals the group.
 
@@ -78,6 +84,8 @@ player has vanished while loading a recorded log, and the start apparently waits
 
 All 384 of the host's stories were also run once with a bucket. The 29 that went otherwise are those that need backups to pass unnoticed.
 
+Those runs, and the planted bugs, were before rules 4 and 5.
+
 Each of seven planted bugs is caught, three by the simulator's `witness` tests and four by the host's stories of that name. On real processes, backups of three
 rebooted hosts stop their group, and two players play through two true power cuts, the second with the bucket dead.
 
@@ -85,8 +93,9 @@ rebooted hosts stop their group, and two players play through two true power cut
 
 - A cell whose archive is in folders has no witness, nor has one before format 3.
 - Backups pass if they lack only the last 2 s or so before the hosts stopped, or only what was saved while the bucket was down or being moved.
-- They pass if the bucket is silent for 5 s when the hosts start. The read is repeated, and a host that then learns the truth logs it, but its
-  groups may have gone on.
+- They pass if the bucket is silent for 5 s when the hosts start. A later read changes nothing, by rule 5.
+- Rule 5 does not apply while some replica has yet to take part, nor after a reboot if the lost history had eight or more of them. A late read can then still stop groups that have lost nothing.
+- By rule 4, a match that is made during a trial of backups is lost with them, as it is without a bucket. Its id gets a 503.
 
 In each case the hold works as before.
 
@@ -101,7 +110,7 @@ a peer may hide etcd too. One dead host beside an outage of etcd would then stop
 
 ## What it costs
 
-- A busy host makes 43,200 writes of under 100 bytes a day, whatever its matches. An idle one makes one whenever it rewrites a log, which is every 90 s for each group.
+- A busy host makes 43,200 writes of about 200 bytes a day, whatever its matches. An idle one makes one whenever it rewrites a log, which is every 90 s for each group.
   A bucket that keeps versions needs a rule that expires the old ones.
 - Backups of a whole cell now need `accept-damage`, as they did without a reboot. That also seals groups that had lost nothing.
 - A disk that drops writes which it has reported as synced is an old disk. If two of a group's do so in a power cut, and a record falls among those writes,

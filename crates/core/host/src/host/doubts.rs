@@ -34,7 +34,9 @@ impl Host {
     /// Reads from the bucket how far this host had come, or records there how far it has.
     pub(super) fn ask_witness(&mut self) {
         let cx = &mut self.cx;
-        if let Some(job) = cx.witness.request(cx.now, cx.config.id, &cx.wal) {
+        let mut damage = self.replicas.iter().filter_map(|(_, replica)| replica.damage());
+        let awaits_repair = damage.any(|it| it.extent.open_ended);
+        if let Some(job) = cx.witness.request(cx.now, cx.config.id, &cx.wal, awaits_repair) {
             cx.out.job(job);
         }
     }

@@ -4,10 +4,11 @@
 //! all go back to backups together. The bucket is like one more peer, which hears a frame every few seconds and is in
 //! no backup. `journal/witness.md` has the argument.
 
-use crate::cell::ages::Age;
+use crate::cell::ages::{Age, Past};
 use crate::cell::incarnation::Incarnation;
 use crate::cell::register::Register;
 use crate::interface::Job;
+use crate::storage::notes::Notes;
 use crate::storage::wal::Wal;
 use bytes::Bytes;
 use ironfield_protocol::format::{Format, Needs};
@@ -22,10 +23,12 @@ const ASK_EVERY: Duration = Duration::from_secs(2);
 const AWAITED_FOR: Duration = Duration::from_secs(5);
 
 /// What a host keeps in the bucket: an age that it has synced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AgeRecord {
     founding: FoundingId,
     host: NodeId,
+    /// It names the incarnations that led up to that. Its ages may be unsynced, and accuse nobody.
+    history: Past,
     pub saved: (Incarnation, Age),
 }
 
@@ -42,9 +45,18 @@ impl AgeRecord {
         (Digest::of(body) == Digest(digest)).then_some(record)
     }
 
+    /// Whether every replica has taken part in an incarnation that the recorded history never had. If that history
+    /// was lost, the groups have gone on without it, and to stop them now would save no turn.
+    fn is_overtaken(&self, notes: &Notes) -> bool {
+        notes.took_part.values().min().is_some_and(|&oldest| {
+            self.history.age_of(oldest) == 0
+                && (oldest >= self.history.horizon() || oldest == notes.incarnation())
+        })
+    }
+
     /// The register of a peer that has heard only this.
-    fn as_register(self) -> Register {
-        let AgeRecord { founding, host, saved: (incarnation, age) } = self;
+    fn as_register(&self) -> Register {
+        let AgeRecord { founding, host, saved: (incarnation, age), .. } = *self;
         let mut register = Register { founding: Some(founding), ..Register::default() };
         register.incarnations.merge([(host, incarnation)]);
         register.ages.note(host, incarnation, age);
@@ -71,16 +83,25 @@ impl Witness {
     }
 
     /// The request that is due, if any is. Nothing is written before the read, or an old disk would replace the
-    /// evidence against it.
-    pub fn request(&mut self, now: Time, host: NodeId, wal: &Wal) -> Option<Job> {
+    /// evidence against it. Nor is it while a replica `awaits_repair`, or the record would accuse the newer disk that
+    /// an operator may bring back.
+    pub fn request(
+        &mut self,
+        now: Time,
+        host: NodeId,
+        wal: &Wal,
+        awaits_repair: bool,
+    ) -> Option<Job> {
         let founding = wal.notes.register().founding?;
         // Until this run's first sync, the age is that of files which a killed run may have left unsynced.
         let has_news = wal.is_logged(1)
+            && !awaits_repair
             && wal.saved_age.1 > 0
             && wal.saved_age > self.recorded
             && Needs::<3>::met_by(wal.format).is_some();
         self.next_request.take_if(|at| now >= *at && (self.is_unread || has_news))?;
-        let record = AgeRecord { founding, host, saved: wal.saved_age };
+        let history = wal.notes.register().ages.of(host).clone();
+        let record = AgeRecord { founding, host, history, saved: wal.saved_age };
         let to_store = (!self.is_unread).then(|| record.encode(wal.format));
         Some(Job::Witness { founding, to_store })
     }
@@ -98,6 +119,10 @@ impl Witness {
         let was_unread = std::mem::take(&mut self.is_unread);
         let record =
             AgeRecord::decode(&held).filter(|it| (it.founding, it.host) == (founding, host))?;
+        if was_unread && record.is_overtaken(&wal.notes) {
+            tracing::info!("every group here has gone on since the bucket's record of this disk");
+            return None;
+        }
         self.recorded = record.saved;
         was_unread.then(|| record.as_register())
     }

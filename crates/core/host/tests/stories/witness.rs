@@ -236,6 +236,60 @@ fn a_host_makes_one_request_in_two_seconds_at_most_and_writes_nothing_in_an_olde
     assert_eq!((cell.witness_requests, cell.age_records.len()), (3, 0));
 }
 
+fn create(cell: &mut Cell) -> MatchId {
+    let Ok(Reply::Id(id)) = cell.call(HOSTS[0], Call::Allocate) else { panic!("no id") };
+    cell.call(HOSTS[0], create_call(id, Default::default())).unwrap();
+    id
+}
+
+#[test]
+fn the_original_disks_play_on_after_a_trial_of_backups_on_which_a_match_was_made() {
+    let (mut cell, id, backups) = backed_up();
+    let originals = cell.disks.clone();
+    restore(&mut cell, &backups);
+    assert_is_exposed(&mut cell, id);
+    let on_backups = create(&mut cell);
+    cell.run_ms(5000);
+    (cell.disks, cell.players_stay_away) = (originals, false);
+    reboot(&mut cell);
+    assert_plays_within(&mut cell, 4000);
+    let answer = cell.call(HOSTS[0], Call::Inspect(on_backups));
+    assert_eq!(answer, Err(Refusal::NoTrace(on_backups.group())));
+}
+
+#[test]
+fn a_match_that_is_made_before_the_bucket_answers_does_not_hide_the_backups() {
+    let (mut cell, id, backups) = backed_up();
+    cell.far_from_the_bucket = HOSTS.into();
+    restore(&mut cell, &backups);
+    cell.run_ms(1000);
+    create(&mut cell);
+    cell.far_from_the_bucket.clear();
+    assert_is_exposed(&mut cell, id);
+}
+
+#[test]
+fn a_record_that_is_read_once_every_group_has_gone_on_stops_none_and_is_replaced() {
+    for has_a_power_cut in [false, true] {
+        let (mut cell, _, backups) = backed_up();
+        for _ in 0..3 {
+            reboot(&mut cell);
+            assert_plays_within(&mut cell, 3000);
+        }
+        cell.far_from_the_bucket = HOSTS.into();
+        restore(&mut cell, &backups);
+        cell.run_ms(9000);
+        let (id, lost) = (create(&mut cell), cell.age_records.clone());
+        cell.far_from_the_bucket.clear();
+        if has_a_power_cut {
+            reboot(&mut cell);
+        }
+        cell.run_ms(9000);
+        assert_eq!(cell.raft_leaders(id).len(), 1, "a match that has lost nothing stands still");
+        assert!(HOSTS.iter().all(|host| cell.age_records[host] != lost[host]));
+    }
+}
+
 /// A known issue. To wait any longer would make every match need the archive after a power cut.
 #[test]
 #[should_panic(expected = "a match is served from backups")]

@@ -194,6 +194,10 @@ const COUNTERS: &[Description] = &[
         "ironfield_archive_failures_total",
         "Attempts to archive a match that failed and will be repeated",
     ),
+    (
+        "ironfield_witness_failures_total",
+        "Failed reads and writes of the bucket's record of this host's disk",
+    ),
     ("ironfield_frames_malformed_total", "Frames from other servers that could not be read"),
 ];
 

@@ -16,6 +16,7 @@ impl Store {
             None => self.read_age_record(founding).await,
         };
         if let Err(error) = &held {
+            metrics::counter!("ironfield_witness_failures_total").increment(1);
             tracing::warn!(
                 cause = cause_of(error),
                 "the bucket cannot bear witness to this disk's age"
