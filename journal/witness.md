@@ -84,7 +84,7 @@ player has vanished while loading a recorded log, and the start apparently waits
 
 All 384 of the host's stories were also run once with a bucket. The 29 that went otherwise are those that need backups to pass unnoticed.
 
-Those runs, and the planted bugs, were before rules 4 and 5.
+Those runs, and the planted bugs, were before rules 4 and 5. With those rules, 360 runs of three mixes pass.
 
 Each of seven planted bugs is caught, three by the simulator's `witness` tests and four by the host's stories of that name. On real processes, backups of three
 rebooted hosts stop their group, and two players play through two true power cuts, the second with the bucket dead.
