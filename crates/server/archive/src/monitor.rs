@@ -300,6 +300,7 @@ impl Archive {
         self.problem_with_copies(cell)
             .or_else(|| self.read_back_problem())
             .or_else(|| self.index_problem())
+            .or_else(|| self.store.witness_problem())
     }
 
     fn problem_with_copies(&self, cell: &impl Cell) -> Option<String> {

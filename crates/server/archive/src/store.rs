@@ -77,6 +77,7 @@ pub struct Store {
     standing: Mutex<Standing>,
     /// A watched batch that has expired. A bucket that refuses to replace its mark goes on naming it.
     expired_watch: Mutex<Option<Name>>,
+    record_access: Mutex<witness::Access>,
     pub(crate) cell: CellId,
     pub(crate) host: NodeId,
     scratch: PathBuf,
@@ -117,6 +118,7 @@ impl Store {
             place_name,
             standing,
             expired_watch: Mutex::default(),
+            record_access: Mutex::default(),
             cell,
             host,
             scratch,

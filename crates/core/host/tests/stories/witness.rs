@@ -157,6 +157,22 @@ fn a_bucket_that_is_down_delays_a_power_cut_by_five_seconds_and_a_rolling_reboot
 }
 
 #[test]
+fn a_bucket_that_has_been_down_since_a_restart_delays_no_new_group() {
+    let mut cell = Cell::configured(3, |it| (it.has_bucket, it.rooms_per_group) = (true, 1));
+    cell.play();
+    cell.far_from_the_bucket = HOSTS.into();
+    for host in HOSTS {
+        cell.restart(host);
+        cell.run_ms(3000);
+    }
+    let began = cell.now;
+    let id = create(&mut cell);
+    cell.run_ms(500);
+    assert!(cell.now - began < Duration::from_secs(1));
+    assert_eq!(HOSTS.map(|host| cell.hold_from(host, id)), [Some(0); 3]);
+}
+
+#[test]
 fn a_new_cell_does_not_wait_for_its_bucket() {
     let mut cell = Cell::default();
     cell.configure = Some(|config| config.has_bucket = true);

@@ -37,6 +37,7 @@ impl Store {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             found => found?,
         };
+        self.record_access.lock().unwrap().on_mark_read();
         Ok(Some(BucketMark {
             written_unix_s: found.meta.last_modified.timestamp() as u64,
             watch: found.attributes.get(&WATCH).map(|it| serde_json::from_str(it)).transpose()?,

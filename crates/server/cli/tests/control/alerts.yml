@@ -31,6 +31,19 @@ tests:
           - exp_labels: { severity: ticket, instance: a }
             exp_annotations: { summary: a keeps closing or sending turns late }
 
+  - name: one host's record keeps failing in the bucket, and another's fails for a minute
+    interval: 1m
+    input_series:
+      - { series: 'ironfield_archive_failures_total{instance="a"}', values: 0x20 }
+      - { series: 'ironfield_witness_failures_total{instance="a"}', values: 0+30x20 }
+      - { series: 'ironfield_witness_failures_total{instance="b"}', values: 0x10 30x10 }
+    alert_rule_test:
+      - alertname: IronfieldArchiveFailing
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: a }
+            exp_annotations: { summary: "a cannot archive ended matches, or record its disk in the bucket" }
+
   - name: stolen time also slows writes and has packets sent again
     interval: 10s
     input_series:

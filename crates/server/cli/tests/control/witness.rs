@@ -86,3 +86,29 @@ fn a_true_power_cut_is_not_taken_for_backups_and_needs_no_bucket() {
         assert!(!log.contains("it is old"), "{log}");
     }
 }
+
+#[test]
+fn health_fails_while_a_bucket_that_works_refuses_the_records_and_not_in_an_outage() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let s3 = start_s3(&lab, address);
+    // A file where their folder belongs makes those writes fail, and no others.
+    let obstacle = lab.path("s3/bucket/witness");
+    std::fs::write(&obstacle, "").unwrap();
+    let lab = lab.with_unwell_hosts(["--archive s3://bucket"; 3]);
+    let failures = || lab.metric(1, "ironfield_witness_failures_total").unwrap();
+    (1..=3).for_each(|host| lab.await_problem(1, &format!("Host {host} cannot keep the record")));
+    assert!(failures() >= 2.0);
+    let id = lab.api(1).create_running("unwitnessed");
+
+    std::fs::remove_file(obstacle).unwrap();
+    await_records(&lab);
+    lab.await_members(1, 3);
+
+    let before = failures();
+    drop(s3);
+    until("the outage is counted", || (failures() >= before + 3.0).then_some(()));
+    lab.await_members(1, 3);
+    let turns = lab.api(1).status_once(id, |_| true).room.turns;
+    lab.api(1).status_once(id, |status| status.room.turns > turns + 10);
+}

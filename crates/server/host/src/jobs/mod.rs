@@ -58,6 +58,8 @@ const SPECTATORS: Class = class("read-spectators", 8, Some(64));
 /// Archiving is a class apart from downloads, so that a flood of downloads cannot keep ended
 /// matches on the replicas.
 const ARCHIVE: Class = class("archive", 10, Some(32));
+/// The bucket's record of this disk must not wait behind replays, since a round's end brings thousands.
+const WITNESS: Class = class("witness", 5, None);
 const DOWNLOADS: Class = class("downloads", 12, Some(32));
 /// Reading segments for peers takes at most a quarter of a gigabit link.
 const REPAIR: Class = class("repair", 10, Some(32));
@@ -74,6 +76,7 @@ pub struct Jobs {
     scans: Arc<Mutex<FairQueue<Task>>>,
     spectators: Sender<Task>,
     archive: Sender<Task>,
+    witness: Sender<Task>,
     downloads: Sender<Task>,
     repair: Sender<Task>,
     writer: Sender<Change>,
@@ -117,6 +120,7 @@ impl Jobs {
             scans: Arc::default(),
             spectators: reader(SPECTATORS)?,
             archive: reader(ARCHIVE)?,
+            witness: reader(WITNESS)?,
             downloads: reader(DOWNLOADS)?,
             repair: reader(REPAIR)?,
             writer,
@@ -180,7 +184,7 @@ impl Jobs {
             }
             Job::Witness { founding, to_store } => {
                 let archiver = self.archiver.clone();
-                run(&self.archive, move |reader| {
+                run(&self.witness, move |reader| {
                     let mailbox = reader.mailbox.clone();
                     let job = WitnessJob { founding, to_store, held: None, mailbox };
                     archiver(ArchiveJob::Witness(job));
