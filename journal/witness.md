@@ -19,7 +19,6 @@ A bucket is in no host's backup.
    by the code that it runs when a peer tells it so.
 3. Until that read, a replica that is not current answers no survey, and finishes none that lacks a current majority. It waits 5 s at
    most, from when a survey first needs it.
-
 4. A host writes nothing while a replica waits for repair, so that a trial of backups does not get the original disks accused.
 5. A record names the incarnations that led up to it. If every replica has since taken part in another, the cell has gone on without that history, and the record is only replaced.
 
@@ -28,6 +27,10 @@ Rule 5 asks about *every* replica, or one create in the moment before the read w
 
 All that follows is as it was for backups that a marker or a peer exposes. One old disk is repaired from the others. Two stop their
 group before it has a leader, so it welcomes no pass, serves no snapshot and denies no match. The operator brings a newer disk, or seals the group.
+
+`health` fails if a host's request for its record fails both before and after a read of the bucket's mark that works. That is a policy which forbids `witness/`, and it would
+otherwise show only when backups had passed. An outage of the whole bucket fails no `health`, as before, and raises `ArchiveFailing`.
+The requests have a thread of their own, since the archive's can be a minute behind at the end of a round.
 
 No message, log record, command or rule of a hold changes. The rules are in `crates/core/host/src/storage/witness.rs`.
 
@@ -45,9 +48,10 @@ incarnation as too old, and then `Past::forgotten` ignores it.
 | A write is delayed, repeated or reordered, or lands though it failed | An earlier record is still true. |
 | The bucket is emptied, restored, copied in part, or moved and moved back | The record is missing or earlier. The next write mends that. |
 | The object is damaged, or copied under another name | It holds a digest, its host and its founding, and is otherwise ignored. |
-| The cell is founded again on its old bucket | The founding differs. |
+| A lifecycle rule deletes it | It is missing. A host that runs keeps it young. `retention_days` never deletes one. |
+| Two cells share the bucket, or a cell is founded again on its old one | The founding differs. |
 | A new host takes a removed one's id | Its blank disk has owned up to all incarnations before the removal. |
-| A host runs an older build for a while | Its record only gets stale. Nothing is written before format 3, so a mixed cell is as it was. |
+| A host runs an older build for a while | Its record only gets stale. Nothing is written before format 3, so a mixed cell is as it was, and a02fbb64 never meets a record of its own cell. |
 | Clocks are wrong | No date is used. |
 
 A true power cut therefore costs one read, or 5 s if the bucket is down, and the hold's own time begins after that. A restart with a marker

@@ -1,6 +1,6 @@
 # Backups of a whole cell had no witness
 
-**Found by** an independent review of the known issues.
+**State:** fixed for cells with a bucket. **Found by:** an independent review of the known issues.
 
 **How it showed.** Every host rebooted on a backup, and the cell took that for a power cut. Turns changed for a player who returned late, and a revoked pass was welcomed again.
 
