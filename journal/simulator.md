@@ -561,7 +561,7 @@ A violation that the oracle can show to be a known issue is named by its id. It 
 | 8002261 of `late-votes,viewers` | A backer recanted 14 ms before a snapshot arrived. | The check needs that sent before the request, or saved before the arrival. |
 | 8000796 and 8005590 of `restarts,snapshots,saves` | An outvoted spectator had just set its world aside. | It has a rejoiner's time from that dial. |
 | 7016143, 7000525, 7027268, 7020954 | Apparently a former member's view was believed, handovers started a hold again, and a sealed replica lacked a segment that another had as entries. | Fixed earlier, and not seen since. |
-| 601 of `plain,departures,founding` | A sealed match was archived, and the hosts with its sound segments were removed. The last replica told a spectator that the turns were lost. | Open. Why the check disagrees was not traced. |
+| 601 of `plain,departures,founding` | A sealed match was archived, and the hosts with its sound segments were removed. The last replica told a spectator that the turns were lost. | [Fixed](bugs/a-leaving-replica-took-a-seals-last-segments.md). |
 | 8053337 of `plain,sizes,officials` | A host was destroyed 31 ms after a new cell's start. The cell stayed in format 1, and took no match of nine seats. | `founded-in-format-1`. |
 | 8051187 of `--overload` | A spectator's join was stuck for over 10 s. | Apparently the known slow join in an overload. |
 | 8052435 of `plain,sizes` | A spectator of 250 seats at 1 Hz, which had caught up, was not level when the check looked. | Not traced. |

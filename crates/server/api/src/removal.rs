@@ -9,9 +9,9 @@ use crate::members::RunOf;
 use crate::rpc::Rpc;
 use crate::{Node, Result};
 use ironfield_core_host::{Obstacle, RemovalCase};
-use ironfield_protocol::NodeId;
 use ironfield_protocol::api::ProblemCode;
 use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::{GroupId, NodeId};
 use ironfield_server_archive::Testimony;
 use ironfield_server_membership::RunId;
 use serde::{Deserialize, Serialize};
@@ -59,6 +59,15 @@ pub async fn forget(node: &Node, id: NodeId, run: RunId) -> Result<()> {
     Ok(())
 }
 
+/// Says what to do about a host that keeps files for the lost turns of a sealed group.
+pub fn last_files(group: GroupId) -> String {
+    format!(
+        "keeps files of the sealed group {group}, which may have turns that the archive lacks; mend the \
+         disks and start the hosts that are down, or run `ironfield admin accept-damage {group}` while \
+         that host is given up, which deletes them"
+    )
+}
+
 /// What every host has just said that bears on the removal of host `id`.
 pub struct Inquiry {
     id: NodeId,
@@ -103,6 +112,9 @@ impl Inquiry {
                     false => "give it up, and let them be replaced first",
                 };
                 return Some(format!("{held} group(s) still count on host {id}; {advice}"));
+            }
+            Some(Obstacle::LastFiles(group)) => {
+                return Some(format!("host {id} {}", last_files(group)));
             }
             Some(Obstacle::Silent(hosts)) => {
                 return Some(format!(

@@ -9,6 +9,7 @@ use crate::envelope::Target;
 use crate::health::Evidence;
 use crate::leader::unexpected;
 use crate::members::ListMembers;
+use crate::removal::last_files;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result, archive};
 use futures_util::future::join_all;
@@ -198,6 +199,9 @@ impl Rpc for ConfirmEmpty {
         if let rooms @ 1.. = rooms.sum::<usize>() + overview.sealed_matches.len() {
             let why = format!("it holds {rooms} match(es) that are live or wait for the archive");
             return Err(Error::conflict(why));
+        }
+        if let Some(&group) = overview.kept_for_lost_turns.first() {
+            return Err(Error::conflict(format_args!("it {}", last_files(group))));
         }
         let is_recovering = overview.groups.iter().any(|group| group.role == Role::Recovering);
         if is_recovering || overview.is_in_doubt || !overview.ready && !node.is_draining() {

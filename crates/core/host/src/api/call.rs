@@ -273,6 +273,9 @@ pub struct Overview {
     /// The matches of sealed groups that this host has yet to archive. Those groups are not in `groups`.
     #[serde(default, with = "OptionalSince::<2>")]
     pub sealed_matches: Vec<MatchId>,
+    /// The sealed groups whose files this host keeps, since they may have turns that the archive lacks.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub kept_for_lost_turns: Vec<GroupId>,
     /// Segments that this host should have, and of which it has no sound copy.
     pub segments_missing: u32,
     /// Names the times when groups may have been lost without a trace, less those that are accepted.

@@ -38,6 +38,8 @@ pub enum Obstacle {
     Forgotten,
     /// It may have the only log of this group.
     OnlyLog(GroupId),
+    /// It keeps files of this sealed group, which may have turns that the archive lacks.
+    LastFiles(GroupId),
 }
 
 impl RemovalCase<'_> {
@@ -59,6 +61,9 @@ impl RemovalCase<'_> {
 
     fn obstacle_of_groups(&self) -> Option<Obstacle> {
         let (views, own) = (self.credible_views(), self.cores.get(&self.host));
+        if let Some(&group) = own.and_then(|own| own.kept_for_lost_turns.first()) {
+            return Some(Obstacle::LastFiles(group));
+        }
         let naming = views.iter().filter(|it| it.replicas.contains(&self.host));
         let naming = BTreeSet::from_iter(naming.map(|it| it.id)).len();
         let is_vacated =

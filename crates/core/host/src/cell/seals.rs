@@ -46,6 +46,25 @@ impl Cell {
         (now - at < ANNOUNCED_WITHIN).then_some((term, host))
     }
 
+    /// Whether another running host has matches of a sealed group, which it has yet to archive.
+    pub fn is_another_archiving_a_seal(&self, now: Time) -> bool {
+        self.hosts().any(|(host, it)| {
+            it.status.has_sealed_matches && host != self.me && !self.is_silent(now, host)
+        })
+    }
+
+    /// Whether another host, running or not, may need this one's segments to archive a sealed match's turns.
+    pub fn may_need_sealed_segments(&self) -> bool {
+        self.hosts().any(|(host, it)| {
+            let may_hold_any = self.register.incarnations.has(host)
+                && !self.is_lost(host)
+                && !self.register.departures.has_left_nothing(host);
+            let may_need =
+                !it.ever_heard || it.status.has_sealed_matches || it.status.seeks_sealed_turns;
+            host != self.me && may_hold_any && may_need
+        })
+    }
+
     /// The running host whose replica of this sealed group knows most.
     pub fn sealed_replica(&self, now: Time, group: GroupId) -> Option<NodeId> {
         self.announcement(now, group).filter(|it| it.0 > rank(0)).map(|(_, host)| host)

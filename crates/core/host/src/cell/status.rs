@@ -51,6 +51,9 @@ pub struct Status {
     /// It has matches of a sealed group, which it has yet to archive.
     #[serde(default, with = "OptionalSince::<3>")]
     pub has_sealed_matches: bool,
+    /// It has archived such a match without its turns, and still looks for those.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub seeks_sealed_turns: bool,
 }
 
 /// The formats that a host supports, which it tells the others with every status.

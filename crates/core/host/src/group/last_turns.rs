@@ -4,7 +4,7 @@
 //! had these very ones. A lone cheat could work out the link of a turn that it never had, so it takes two seats.
 
 use crate::feeds::Feed;
-use crate::group::command::{self, Command, Slot};
+use crate::group::command::{self, Command};
 use crate::group::state::State;
 use bytes::Bytes;
 use ironfield_protocol::upstream::ToHost;
@@ -13,8 +13,8 @@ use std::collections::BTreeMap;
 
 const WITNESSES_NEEDED: usize = 2;
 
-/// How many turns the players of each room have shown to be committed.
-pub type Witnessed = BTreeMap<Slot, TurnNumber>;
+/// How many turns the players of each room have shown to be committed, and the link of the last.
+pub type Witnessed = BTreeMap<MatchId, (TurnNumber, Link)>;
 
 #[derive(Default)]
 pub struct LastTurns {
@@ -25,7 +25,6 @@ pub struct LastTurns {
 
 /// One room's turns from `first` on.
 struct InDoubt {
-    slot: Slot,
     first: TurnNumber,
     links: Vec<Link>,
     /// A turn with `Ended` is left out, since a result has more in it than a link can confirm.
@@ -34,6 +33,20 @@ struct InDoubt {
     had: BTreeMap<Seat, TurnNumber>,
     /// Whether a seat has had another turn in the place of one of these.
     is_disputed: bool,
+}
+
+impl InDoubt {
+    /// The link of the last of this many turns, if that one is in doubt.
+    fn link_before(&self, next: TurnNumber) -> Option<Link> {
+        self.links.get(next.checked_sub(self.first + 1)? as usize).copied()
+    }
+
+    /// How many turns enough seats have had.
+    fn confirmed(&self) -> Option<TurnNumber> {
+        let mut had = Vec::from_iter(self.had.values().copied().filter(|_| !self.is_disputed));
+        had.sort_unstable();
+        Some(self.kept_max.min(*had.iter().nth_back(WITNESSES_NEEDED - 1)?))
+    }
 }
 
 impl LastTurns {
@@ -48,7 +61,7 @@ impl LastTurns {
             let links = links.split_off(links.len().checked_sub(count as usize)?);
             let kept_max = later.room.turns() - TurnNumber::from(later.room.is_ended());
             let (had, is_disputed) = Default::default();
-            Some((hosted.id, InDoubt { slot, first, links, kept_max, had, is_disputed }))
+            Some((hosted.id, InDoubt { first, links, kept_max, had, is_disputed }))
         });
         LastTurns { rooms: rooms.collect(), feeds: BTreeMap::new() }
     }
@@ -76,20 +89,21 @@ impl LastTurns {
                 seat.0 < it.room.spec().seats && generation >= it.room.pass_generation(seat)
             })
             && let Some(room) = self.rooms.get_mut(&id)
-            && let Some(&ours) =
-                next.checked_sub(room.first + 1).and_then(|at| room.links.get(at as usize))
+            && let Some(ours) = room.link_before(next)
         {
             room.is_disputed |= link != ours;
             room.had.insert(seat, next);
         }
     }
 
-    pub fn witnessed(self) -> Witnessed {
-        let undisputed = self.rooms.into_values().filter(|it| !it.is_disputed);
-        let witnessed = undisputed.filter_map(|room| {
-            let mut had = Vec::from_iter(room.had.into_values());
-            had.sort_unstable();
-            Some((room.slot, room.kept_max.min(*had.iter().nth_back(WITNESSES_NEEDED - 1)?)))
+    /// What the players have confirmed, now or to an `earlier` run.
+    pub fn witnessed(self, earlier: Option<&Witnessed>) -> Witnessed {
+        let witnessed = self.rooms.into_iter().filter_map(|(id, room)| {
+            // Damage may have changed the end of the log since.
+            let fits = |&&(turns, link): &&_| room.link_before(turns) == Some(link);
+            let earlier = earlier.and_then(|it| it.get(&id)).filter(fits).map(|it| it.0);
+            let turns = room.confirmed().max(earlier)?;
+            Some((id, (turns, room.link_before(turns)?)))
         });
         witnessed.collect()
     }
@@ -98,11 +112,9 @@ impl LastTurns {
 /// Applies those of an entry's records that lead up to `witnessed` turns.
 pub fn apply(mut records: &[u8], witnessed: &Witnessed, state: &mut State) {
     while let Ok((slot, record)) = command::take_record(&mut records) {
-        if state
-            .get(slot)
-            .zip(witnessed.get(&slot))
-            .is_some_and(|(it, &turns)| it.room.turns() < turns)
-        {
+        if state.get(slot).is_some_and(|it| {
+            witnessed.get(&it.id).is_some_and(|&(turns, _)| it.room.turns() < turns)
+        }) {
             let mut entry = Vec::new();
             command::put_record(&mut entry, slot, |out| {
                 out.extend(record);

@@ -12,7 +12,7 @@ use crate::group::idempotency::TiedKey;
 use crate::group::last_turns::{self, LastTurns, Witnessed};
 use crate::group::replay::replay;
 use crate::group::state::{Compacted, State};
-use crate::ids::SegmentId;
+use crate::ids::{BatchNumber, SegmentId};
 use crate::raft::log::{Body, Log};
 use ironfield_protocol::format::{Format, Needs, Unreadable};
 use ironfield_protocol::upstream::ToEdge;
@@ -26,9 +26,8 @@ const ARCHIVE_RETRY_AFTER: Duration = Duration::from_secs(3);
 /// For how long a segment's only file is read again before it is given up, since read errors may pass.
 const REREAD_FOR: Duration = Duration::from_secs(20);
 
-/// A replica that has archived a match without its turns stays for this long, and reads its files this often.
-/// They are the last, and a disk may yet be mended or brought back.
-const LOST_TURNS_SOUGHT_FOR: Duration = Duration::from_secs(7 * 86_400);
+/// A replica that has archived a match without its turns reads its files this often. They are the last, and a disk
+/// may yet be mended or brought back, so only an operator can have it dropped.
 const LOST_TURNS_SOUGHT_EVERY: Duration = Duration::from_secs(10);
 
 /// How long players have to confirm the last turns. A replica that is outranked waits longer than this.
@@ -50,6 +49,8 @@ pub struct Sealed {
     without_turns: BTreeSet<MatchId>,
     /// It is empty once the players have had their time.
     pub last_turns: LastTurns,
+    /// The batch with what they have confirmed, until the disk or the archive has that.
+    unsaved: Option<BatchNumber>,
     /// The matches that this replica has yet to archive, each with the time of its next try.
     unarchived: BTreeMap<MatchId, Time>,
     /// The idempotency keys that the next key group has yet to take over.
@@ -87,6 +88,7 @@ impl Sealed {
             reread_at: cx.now,
             without_turns: BTreeSet::new(),
             last_turns,
+            unsaved: None,
             unarchived,
             keys,
         })
@@ -101,6 +103,16 @@ impl Sealed {
         self.unarchived.keys().copied()
     }
 
+    /// Whether it has archived a match without its turns, and still looks for those.
+    pub fn seeks_turns(&self) -> bool {
+        !self.without_turns.is_empty()
+    }
+
+    /// Whether it may have something that the archive lacks.
+    pub fn is_needed(&self) -> bool {
+        !self.unarchived.is_empty() || self.seeks_turns()
+    }
+
     pub fn on_archived(&mut self, room: MatchId, cx: &mut Context) {
         cx.stats.matches_archived += u64::from(self.unarchived.remove(&room).is_some());
     }
@@ -112,7 +124,7 @@ impl Sealed {
 
     /// Whether it is too early to say how many turns are kept.
     pub fn must_defer(&self, cx: &Context) -> bool {
-        self.awaits_other_replicas(cx) || !self.last_turns.is_empty()
+        self.awaits_other_replicas(cx) || !self.last_turns.is_empty() || self.unsaved.is_some()
     }
 
     /// Whether a replica that knows more has just announced itself, or has yet to have the time to.
@@ -139,16 +151,19 @@ impl Sealed {
             return;
         }
         if !self.last_turns.is_empty() && cx.now - self.began >= CLAIMS_WITHIN {
-            let witnessed = std::mem::take(&mut self.last_turns).witnessed();
+            let earlier = cx.wal.notes.witnessed.get(&self.id);
+            let witnessed = std::mem::take(&mut self.last_turns).witnessed(earlier);
             if !witnessed.is_empty()
                 && let Ok(committed) = committed_state(self.id, &self.log, cx)
             {
                 self.state = seal(committed, &self.log, &witnessed, cx.formats.newest);
+                self.unsaved = Some(cx.wal.set_witnessed(self.id, witnessed));
             }
             // Their feeds have been refused until now.
             self.has_told_edges = false;
         }
-        if !self.has_told_edges && self.outranked_by(cx).is_none() {
+        self.unsaved.take_if(|batch| cx.wal.is_logged(*batch) || self.unarchived.is_empty());
+        if !self.has_told_edges && self.unsaved.is_none() && self.outranked_by(cx).is_none() {
             self.has_told_edges = true;
             let leads = ToEdge::Leads { group: self.id, term: self.rank() };
             cx.feeds.edges().for_each(|edge| cx.out.edge(edge, &leads));
@@ -197,12 +212,11 @@ impl Sealed {
     /// Whether the replica can be dropped.
     pub fn is_done(&self, cx: &Context) -> bool {
         let has_lingered = cx.now - self.began >= cx.config.linger.saturating_mul(LINGERS);
-        let must_make_way = cx.is_leaving() || cx.out_of_room;
-        let may_go = match self.without_turns.is_empty() {
-            true => self.state.rooms().next().is_none() || has_lingered || must_make_way,
-            false => cx.now - self.began >= LOST_TURNS_SOUGHT_FOR || cx.cell.is_given_up(cx.me()),
-        };
-        self.unarchived.is_empty() && self.keys.is_empty() && may_go
+        // Another replica may find its own segments damaged when it archives them.
+        let may_leave = cx.is_leaving() && !cx.cell.is_another_archiving_a_seal(cx.now);
+        let may_go =
+            self.state.rooms().next().is_none() || has_lingered || may_leave || cx.out_of_room;
+        !self.is_needed() && self.keys.is_empty() && may_go
     }
 }
 

@@ -79,7 +79,7 @@ impl Host {
             return;
         }
         let may_name = |replica: &Replica, host| match replica {
-            Replica::Sealed(sealed) => sealed.unarchived().next().is_some(),
+            Replica::Sealed(sealed) => sealed.is_needed(),
             _ if replica.damage().is_some() => true,
             _ => replica.log().is_none_or(|log| log.possible_members().contains(host)),
         };

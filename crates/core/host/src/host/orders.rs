@@ -116,6 +116,10 @@ impl Host {
 
     /// The order covers only what is known to be lost now, and not any later loss.
     fn accept_damage(&mut self, call: CallId, group: GroupId, as_of: Option<u64>) {
+        if self.may_discard(group, as_of) {
+            self.drop_sealed(group);
+            return self.answer_when_saved(call);
+        }
         let reply = match self.replicas.wake(group) {
             None if self.cx.cell.may_have_lost(group) => {
                 return self.give_up_if_unheld(group, call);

@@ -144,6 +144,7 @@ impl Host {
             versions: cx.cell.register.decisions.versions().collect(),
             groups,
             sealed_matches,
+            kept_for_lost_turns: self.kept_for_lost_turns(),
             segments_missing,
             untraced: cx.cell.register.untraced.version(),
             awaited_witnesses: cx.cell.awaited_witnesses(cx.me()),

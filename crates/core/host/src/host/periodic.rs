@@ -141,7 +141,8 @@ impl Host {
             groups_leaderless,
             partners_given_up: self.partners_given_up(),
             holds_nothing: self.replicas.iter().next().is_none()
-                && self.cx.wal.notes.proposal().is_none(),
+                && self.cx.wal.notes.proposal().is_none()
+                && self.kept_for_lost_turns().is_empty(),
             tombstones: self.cx.cell.tombstones().digest(),
             awaits_a_group: self.awaits_a_group(),
             founding_vote: self.founding_vote(),
@@ -150,6 +151,7 @@ impl Host {
             failure_timeout: Some(self.cx.config.failure_timeout),
             has_sealed_keys: self.sealed_keys().is_some(),
             has_sealed_matches: self.has_sealed_matches(),
+            seeks_sealed_turns: self.sealed_replicas().any(|it| it.seeks_turns()),
         };
         let cx = &mut self.cx;
         cx.cell.on_status(cx.now, cx.config.id, status);
@@ -167,7 +169,7 @@ impl Host {
                 .log()
                 .map_or(0, |log| log.possible_members().voters.iter().filter(is_gone).count()),
             // No partner will archive these matches in its place, so it must not be removed.
-            Replica::Sealed(sealed) => sealed.unarchived().next().map_or(0, |_| REPLICAS - 1),
+            Replica::Sealed(sealed) => usize::from(sealed.is_needed()) * (REPLICAS - 1),
         };
         self.replicas.iter().map(in_group).max().unwrap_or(0) as u32
     }
@@ -213,7 +215,9 @@ impl Host {
             self.periodic.next_orphan_sweep = cx.now + ORPHANS_KEPT_FOR;
             // A sealed replica elsewhere may yet need these files.
             let is_orphan = |&id: &GroupId| {
-                self.replicas.get(id).is_none() && cx.cell.sealed_replica(cx.now, id).is_none()
+                self.replicas.get(id).is_none()
+                    && cx.cell.sealed_replica(cx.now, id).is_none()
+                    && !(cx.cell.is_sealed(id) && cx.cell.may_need_sealed_segments())
             };
             for id in cx.segments.groups().into_iter().filter(is_orphan) {
                 cov_mark::hit!(orphaned_segments_swept);

@@ -42,14 +42,19 @@ impl Host {
         }
         for id in std::mem::take(&mut self.replicas.finished) {
             cov_mark::hit!(sealed_replica_dropped);
-            let cx = &mut self.cx;
-            let feeds = cx.feeds.rooms.extract_if(|_, &mut (group, _)| group == id);
-            for (Feed { edge, id: feed }, _) in feeds {
-                let why = FeedCloseReason::NotLeader { hint: None };
-                cx.out.edge(edge, &ToEdge::Closed { feed, why });
-            }
-            self.drop_replica(id);
+            self.drop_sealed(id);
         }
+    }
+
+    /// Drops all that this host has of a sealed group.
+    pub(super) fn drop_sealed(&mut self, id: GroupId) {
+        let cx = &mut self.cx;
+        let feeds = cx.feeds.rooms.extract_if(|_, &mut (group, _)| group == id);
+        for (Feed { edge, id: feed }, _) in feeds {
+            let why = FeedCloseReason::NotLeader { hint: None };
+            cx.out.edge(edge, &ToEdge::Closed { feed, why });
+        }
+        self.drop_replica(id);
     }
 
     fn leave_raft(&mut self, id: GroupId) {
@@ -96,17 +101,40 @@ impl Host {
         // A silent host may have a replica that knows the match.
         let has_heard_all = cell.has_heard_all_for(now, ANNOUNCED_WITHIN);
         // A replica that knows less of the log may still have the match beyond its commit index.
-        let is_archiving = cell.hosts().any(|(host, it)| {
-            it.status.has_sealed_matches && host != cell.me && !cell.is_silent(now, host)
-        });
+        let is_archiving = cell.is_another_archiving_a_seal(now);
         let known = known.or(is_archiving.then_some(Refusal::Unavailable));
         known.unwrap_or(if has_heard_all { Refusal::NoSuchMatch } else { Refusal::LogLost(id) })
     }
 
+    pub(super) fn sealed_replicas(&self) -> impl Iterator<Item = &Sealed> {
+        self.cx.cell.register.sealed.iter().filter_map(|&id| self.replicas.get(id)?.sealed())
+    }
+
     pub(super) fn has_sealed_matches(&self) -> bool {
-        let mut replicas =
-            self.cx.cell.register.sealed.iter().filter_map(|&id| self.replicas.get(id)?.sealed());
-        replicas.any(|sealed| sealed.unarchived().next().is_some())
+        self.sealed_replicas().any(|sealed| sealed.unarchived().next().is_some())
+    }
+
+    /// The sealed groups whose files this host keeps, since they may have turns that the archive lacks.
+    pub(super) fn kept_for_lost_turns(&self) -> Vec<GroupId> {
+        let (cell, segments) = (&self.cx.cell, &self.cx.segments);
+        let is_kept = |&id: &GroupId| match self.replicas.get(id).and_then(Replica::sealed) {
+            Some(sealed) => sealed.seeks_turns(),
+            None => !segments.files(id).is_empty() && cell.may_need_sealed_segments(),
+        };
+        cell.register.sealed.iter().copied().filter(is_kept).collect()
+    }
+
+    /// Whether an order to accept a group's damage is meant for such files. It takes a host that has been given up,
+    /// so that to repeat the order which sealed the group deletes nothing. That one also named a term.
+    pub(super) fn may_discard(&self, id: GroupId, as_of: Option<u64>) -> bool {
+        let is_at_work = match self.replicas.get(id).and_then(Replica::sealed) {
+            Some(sealed) => sealed.unarchived().next().is_some(),
+            None => self.cx.cell.is_another_archiving_a_seal(self.cx.now),
+        };
+        as_of.unwrap_or(0) == 0
+            && self.cx.cell.is_given_up(self.cx.me())
+            && self.kept_for_lost_turns().contains(&id)
+            && !is_at_work
     }
 
     /// Answers an edge that has found no leader for a sealed group.

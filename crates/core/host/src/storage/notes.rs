@@ -9,6 +9,7 @@
 use crate::cell::ages::{Age, INCARNATIONS_KEPT};
 use crate::cell::incarnation::Incarnation;
 use crate::cell::register::Register;
+use crate::group::last_turns::Witnessed;
 use crate::ids::BatchNumber;
 use crate::recovery::answer::Tombstone;
 use crate::recovery::caveats::Caveats;
@@ -68,6 +69,8 @@ pub enum Note {
     Aged(NodeId, Incarnation, Age),
     /// The replica's caveats. It follows each `Base`, and is written again when they change.
     Caveats(Needs<2>, GroupId, Caveats),
+    /// The last turns that players have confirmed to a sealed replica. It follows each `Base`.
+    Witnessed(Needs<3>, GroupId, Witnessed),
 }
 
 /// What a host remembers that belongs to no group.
@@ -95,6 +98,7 @@ pub struct Notes {
     pub(super) host: HostNote,
     pub(super) took_part: BTreeMap<GroupId, Incarnation>,
     pub(super) caveats: BTreeMap<GroupId, Caveats>,
+    pub(crate) witnessed: BTreeMap<GroupId, Witnessed>,
     pub(crate) tombstones: BTreeMap<GroupId, Tombstone>,
 }
 
@@ -160,6 +164,7 @@ impl Notes {
     pub(super) fn forget(&mut self, group: GroupId) {
         self.took_part.remove(&group);
         self.caveats.remove(&group);
+        self.witnessed.remove(&group);
     }
 
     pub fn tombstone(&self, group: GroupId) -> Option<Tombstone> {
@@ -206,6 +211,7 @@ impl FoundNotes {
             Note::Caveats(_, group, caveats) => {
                 notes.caveats.entry(group).or_default().merge(&caveats);
             }
+            Note::Witnessed(_, group, witnessed) => _ = notes.witnessed.insert(group, witnessed),
             Note::Tombstone(group, tombstone) => {
                 notes.tombstones.entry(group).or_default().merge(tombstone);
             }

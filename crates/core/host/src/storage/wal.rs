@@ -10,6 +10,7 @@
 use crate::cell::ages::{Age, Ages};
 use crate::cell::incarnation::Incarnation;
 use crate::cell::register::Register;
+use crate::group::last_turns::Witnessed;
 use crate::group::tablets::Tablet;
 use crate::ids::BatchNumber;
 use crate::interface::Effect;
@@ -159,6 +160,7 @@ impl Wal {
             self.note(Note::TookPart(group, incarnation));
         }
         self.note_caveats(group);
+        self.note_witnessed(group);
         self.note_host();
         batch
     }
@@ -363,6 +365,21 @@ impl Wal {
             Needs::met_by(self.format).zip(self.notes.caveats.get(&group))
         {
             self.note(Note::Caveats(format, group, caveats.clone()));
+        }
+    }
+
+    /// Writes what players have confirmed to a sealed replica, and returns the batch to wait for.
+    pub fn set_witnessed(&mut self, group: GroupId, witnessed: Witnessed) -> BatchNumber {
+        self.notes.witnessed.insert(group, witnessed);
+        self.note_witnessed(group);
+        self.newest_batch()
+    }
+
+    fn note_witnessed(&mut self, group: GroupId) {
+        if let Some((format, witnessed)) =
+            Needs::met_by(self.format).zip(self.notes.witnessed.get(&group))
+        {
+            self.note(Note::Witnessed(format, group, witnessed.clone()));
         }
     }
 

@@ -5,7 +5,7 @@ use ironfield_core_host::{Call, Health, Input, Member, Obstacle, Refusal, Remova
 use ironfield_protocol::NodeId;
 use ironfield_protocol::format::{Format, Needs};
 
-fn format() -> Needs<2> {
+pub fn format() -> Needs<2> {
     Needs::met_by(Format::NEWEST).unwrap()
 }
 
@@ -16,7 +16,7 @@ fn settled(hosts: u32) -> Cell {
 }
 
 /// Removes `host` if the answers of the `asked` hosts allow that.
-fn remove(cell: &mut Cell, host: NodeId, asked: &[NodeId]) -> Result<(), Obstacle> {
+pub fn remove(cell: &mut Cell, host: NodeId, asked: &[NodeId]) -> Result<(), Obstacle> {
     let answers = Vec::from_iter(asked.iter().map(|&it| (it, cell.overview(it))));
     let cores = answers.iter().map(|(id, core)| (*id, core)).collect();
     let case = RemovalCase { host, asked: asked.to_vec(), cores, restarted: Vec::new() };

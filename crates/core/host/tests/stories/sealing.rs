@@ -2,12 +2,15 @@
 //! compares every turn and every archived prefix with the first copy, so a split ends any of these stories.
 
 use crate::cell::{Cell, DISBAND_AFTER_MS, Disk, create_call};
-use ironfield_core_host::{Call, Refusal, Reply};
+use crate::departures::{format, remove};
+use ironfield_core_host::{Call, Obstacle, Refusal, Reply};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{Digest, Link, MatchId, MatchSpec, NodeId, Seat, frame};
+
+const FOUR: [NodeId; 4] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
 
 /// Has one of `hosts` seal the match's group, and returns how many of its turns are kept.
 pub fn seal(cell: &mut Cell, hosts: &[NodeId], id: MatchId) -> u32 {
@@ -422,6 +425,117 @@ fn a_seal_keeps_files_that_it_cannot_read_and_archives_their_turns_once_it_can()
     }
 }
 
+/// Seals a match whose last files cannot be read, and returns the host with its log and the one with those files.
+fn seal_beside_unreadable_files(
+    cell: &mut Cell,
+    has_the_log: bool,
+) -> (MatchId, [NodeId; 2], Disk) {
+    let (id, hosts @ [a, b, c]) = cell.play();
+    cell.run_ms(10_000);
+    cell.disks.insert(a, Disk::default());
+    cell.disks.get_mut(&b).unwrap().batches.clear();
+    let (holder, other) = if has_the_log { (c, b) } else { (b, c) };
+    cell.disks.get_mut(&other).unwrap().segments.clear();
+    hosts.into_iter().for_each(|host| cell.restart(host));
+    let readable = cell.disks[&holder].clone();
+    cell.disks.get_mut(&holder).unwrap().segments.clear();
+    cell.run_ms(5000);
+    for host in FOUR {
+        for view in cell.overview(host).groups.into_iter().filter(|it| it.log_lost) {
+            cell.call(host, Call::AcceptDamage(view.id)).unwrap();
+        }
+        cell.run_ms(1100);
+    }
+    cell.run_ms(40_000);
+    assert_eq!((cell.prefixes.len(), cell.replays.len()), (1, 0));
+    (id, [c, holder], readable)
+}
+
+#[test]
+fn a_host_with_the_last_files_of_a_sealed_match_is_removed_only_once_they_can_be_read() {
+    for has_the_log in [true, false] {
+        let mut cell = Cell::new(4);
+        let (id, [_, holder], readable) = seal_beside_unreadable_files(&mut cell, has_the_log);
+        let asked = Vec::from_iter(FOUR.into_iter().filter(|&it| it != holder).chain([holder]));
+        cell.call(asked[0], Call::Decommission(format(), holder)).unwrap();
+        for _before_and_after_a_restart in 0..2 {
+            cell.idle_s(60);
+            assert!(remove(&mut cell, holder, &asked).is_err(), "the last files have gone");
+            cell.disks.get_mut(&holder).unwrap().segments = readable.segments.clone();
+            cell.restart(holder);
+            cell.disks.get_mut(&holder).unwrap().segments.clear();
+        }
+        assert!(readable.segments.keys().all(|&it| !cell.deleted.contains(&(holder, it))));
+        cell.disks.get_mut(&holder).unwrap().segments.extend(readable.segments);
+        cell.idle_s(30);
+        assert_eq!(cell.replays, [id].into());
+        assert_eq!(remove(&mut cell, holder, &asked), Ok(()));
+    }
+}
+
+#[test]
+fn files_that_stay_unreadable_go_only_by_an_order_that_comes_after_their_host_was_given_up() {
+    for has_the_log in [true, false] {
+        let mut cell = Cell::new(4);
+        let (id, [_, holder], _) = seal_beside_unreadable_files(&mut cell, has_the_log);
+        let asked = Vec::from_iter(FOUR.into_iter().filter(|&it| it != holder).chain([holder]));
+        let order = |term| Call::AsOf(term, Box::new(Call::AcceptDamage(id.group())));
+        assert!(matches!(cell.call(holder, order(0)), Err(Refusal::NoEffect(_))));
+        cell.call(asked[0], Call::Decommission(format(), holder)).unwrap();
+        cell.idle_s(30);
+        assert!(cell.call(holder, order(2)).is_err(), "a late copy of the seal has counted");
+        cell.idle_s(1);
+        assert_eq!(remove(&mut cell, holder, &asked), Err(Obstacle::LastFiles(id.group())));
+        cell.call(holder, order(0)).unwrap();
+        cell.idle_s(1);
+        assert_eq!(remove(&mut cell, holder, &asked), Ok(()));
+    }
+}
+
+#[test]
+fn a_seal_keeps_unreadable_files_however_long_their_repair_takes() {
+    let mut cell = Cell::new(4);
+    let (id, [_, holder], readable) = seal_beside_unreadable_files(&mut cell, true);
+    cell.now += crate::ms(30 * 86_400_000);
+    cell.idle_s(30);
+    cell.disks.get_mut(&holder).unwrap().segments.extend(readable.segments);
+    cell.idle_s(30);
+    assert_eq!(cell.replays, [id].into());
+}
+
+#[test]
+fn unreadable_files_are_not_swept_up_while_the_host_with_their_log_is_down() {
+    let mut cell = Cell::new(4);
+    let (id, [last, holder], readable) = seal_beside_unreadable_files(&mut cell, false);
+    cell.stop(last);
+    cell.idle_s(700);
+    assert!(readable.segments.keys().all(|&it| !cell.deleted.contains(&(holder, it))));
+    cell.disks.get_mut(&holder).unwrap().segments.extend(readable.segments);
+    cell.restart(last);
+    cell.idle_s(30);
+    assert_eq!(cell.replays, [id].into());
+}
+
+#[test]
+fn a_sealed_replica_makes_way_only_once_another_has_archived_its_longer_prefix() {
+    let mut cell = Cell::new(3);
+    let (id, [a, _, c], _) = lose_two(&mut cell);
+    let short = seal(&mut cell, &[c], id);
+    cell.stop_watching();
+    cell.archive_is_down = true;
+    cell.start(a);
+    cell.run_ms(5000);
+    let segments = &mut cell.disks.get_mut(&a).unwrap().segments;
+    let segment = *segments.keys().find(|it| it.group == id.group()).unwrap();
+    segments.remove(&segment);
+    cell.call(c, Call::Drain(true)).unwrap();
+    cell.run_ms(1000);
+    (cell.archive_is_down, cell.replays) = Default::default();
+    cell.run_ms(40_000);
+    assert!(kept(&cell, id) > Some(short) && cell.replays.contains(&id), "its turns are lost");
+    assert!(cell.deleted.contains(&(c, segment)), "the replica has stayed");
+}
+
 /// A known issue. No disk or process has its id.
 #[test]
 #[should_panic(expected = "the feed has no word of it")]
@@ -602,8 +716,8 @@ fn a_sealed_replica_offers_every_segment_that_it_has_as_entries() {
     assert!(cell.disks[&c].segments.get(&segment) == cell.disks[&a].segments.get(&segment));
 }
 
-/// Seals the group, while seats come back with these last turns and links. Returns how many turns are kept.
-fn seal_before(cell: &mut Cell, host: NodeId, id: MatchId, claims: &[(u8, u32, Link)]) -> u32 {
+/// Seals the group, while seats come back with these last turns and links.
+fn begin_to_seal_before(cell: &mut Cell, host: NodeId, id: MatchId, claims: &[(u8, u32, Link)]) {
     cell.call(host, Call::AcceptDamage(id.group())).unwrap();
     cell.run_ms(500);
     for &(seat, next_turn, link) in claims {
@@ -613,6 +727,11 @@ fn seal_before(cell: &mut Cell, host: NodeId, id: MatchId, claims: &[(u8, u32, L
         let attach = ToHost::Attach { feed, seat, conn, epoch, generation, next_turn, link, login };
         cell.tell(host, &attach);
     }
+}
+
+/// The same, and returns how many turns are kept.
+fn seal_before(cell: &mut Cell, host: NodeId, id: MatchId, claims: &[(u8, u32, Link)]) -> u32 {
+    begin_to_seal_before(cell, host, id, claims);
     cell.run_ms(3000);
     cell.open(host);
     cell.run_ms(10);
@@ -642,9 +761,7 @@ fn a_seal_keeps_the_last_turn_of_the_remaining_disk_if_two_seats_had_it_and_none
     }
 }
 
-/// A known issue. What the seats have confirmed is not saved.
 #[test]
-#[should_panic(expected = "the restart has lost a kept turn")]
 fn a_sealed_replica_keeps_its_last_turn_through_a_restart_beside_an_outage_of_the_archive() {
     let mut cell = Cell::new(3);
     let (id, [a, b, c]) = cell.play();
@@ -654,10 +771,32 @@ fn a_sealed_replica_keeps_its_last_turn_through_a_restart_beside_an_outage_of_th
     let had = cell.turns.len() as u32;
     let claims = [0, 1].map(|seat| (seat, had, link_before(&cell, had)));
     assert_eq!(seal_before(&mut cell, c, id, &claims), had);
-    cell.prefixes.clear();
+    for _before_and_after_the_log_is_trimmed in 0..2 {
+        cell.prefixes.clear();
+        cell.start(c);
+        cell.idle_s(30);
+        assert_eq!(kept(&cell, id).unwrap(), had, "the restart has lost a kept turn");
+    }
+}
+
+#[test]
+fn players_hear_that_their_last_turn_is_kept_only_once_a_disk_or_the_archive_has_that() {
+    let mut cell = Cell::new(3);
+    let (id, [a, b, c]) = cell.play();
+    [a, b].into_iter().for_each(|host| cell.stop(host));
     cell.start(c);
-    cell.idle_s(30);
-    assert_eq!(kept(&cell, id).unwrap(), had, "the restart has lost a kept turn");
+    accept_losses(&mut cell, c, &[a, b]);
+    let had = cell.turns.len() as u32;
+    let claims = [0, 1].map(|seat| (seat, had, link_before(&cell, had)));
+    begin_to_seal_before(&mut cell, c, id, &claims);
+    cell.full_disks.insert(c);
+    for (is_down, told) in [(true, None), (false, Some(had))] {
+        cell.archive_is_down = is_down;
+        cell.run_ms(5000);
+        cell.open(c);
+        cell.run_ms(10);
+        assert_eq!(cell.cut_offs.first().copied(), told);
+    }
 }
 
 #[test]

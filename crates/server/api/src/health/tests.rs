@@ -57,6 +57,7 @@ fn sound_cell() -> Evidence {
             status: NodeStatus { info, state: NodeState::Ready, ..NodeStatus::default() },
             core: Some(Overview {
                 sealed_matches: Vec::new(),
+                kept_for_lost_turns: Vec::new(),
                 key_generation: 1,
                 ready: true,
                 awaits_init: false,
