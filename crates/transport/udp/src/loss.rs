@@ -8,7 +8,7 @@ use std::time::Duration;
 /// A client's count of missed packets wraps around at this.
 const MISSED_MODULUS: u8 = 1 << (u8::BITS - MISSED_SHIFT);
 /// That count falls when a skipped packet arrives after all. A change of up to this much below zero
-/// is read as such a fall, and any other as a rise.
+/// is read as such a fall. So is a rise by more packets than have been reported since.
 const REORDERED_MAX: u8 = 2;
 
 /// What became of a run of packets in one direction.
@@ -75,11 +75,14 @@ impl LossCounter {
         let age = round_trip.latest() + Duration::from_millis(header.ack.delay_ms.into());
         let (missed, newest) = (header.flags >> MISSED_SHIFT, header.ack.newest);
         let change = missed.wrapping_sub(self.reported_missed).wrapping_add(REORDERED_MAX);
+        let change = i32::from(change % MISSED_MODULUS) - i32::from(REORDERED_MAX);
+        let packets = newest.saturating_sub(self.reported_newest);
+        let is_a_fall = i64::from(change) > i64::from(packets);
         let loss = Loss {
             since: self.reported_at,
             passed_at: now - age,
-            packets: newest.saturating_sub(self.reported_newest),
-            missed: i32::from(change % MISSED_MODULUS) - i32::from(REORDERED_MAX),
+            packets,
+            missed: change - if is_a_fall { MISSED_MODULUS.into() } else { 0 },
             queueing: round_trip.take_queueing(),
         };
         self.lost = self.lost.wrapping_add(loss.missed as u16);

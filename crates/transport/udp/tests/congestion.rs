@@ -21,8 +21,8 @@ struct Player {
     handle: Option<Handle>,
     /// The share of packets that its own path loses, each way.
     loss: f64,
-    /// When each turn that is on its way was written.
-    turns: VecDeque<Time>,
+    /// When each turn that is on its way was written, and its length.
+    turns: VecDeque<(Time, usize)>,
 }
 
 impl Player {
@@ -44,9 +44,13 @@ struct Crowd {
     server: Server,
     players: Vec<Player>,
     bottleneck: VecDeque<Packet>,
+    queue_max: usize,
     under_way: BTreeMap<(Time, u64), Packet>,
     /// Until when every packet is lost, in each direction.
     dark_until: [Time; 2],
+    turn_len: usize,
+    /// Whether a player's turn is due at that step.
+    is_due: fn(usize, usize) -> bool,
 }
 
 #[derive(Debug, Default)]
@@ -70,8 +74,11 @@ impl Crowd {
             server: server(1),
             players: (0..PLAYERS).map(player).collect(),
             bottleneck: VecDeque::new(),
+            queue_max: QUEUE_MAX,
             under_way: BTreeMap::new(),
             dark_until: [Time::ZERO; 2],
+            turn_len: TURN_LEN,
+            is_due: |player, step| (step + player).is_multiple_of(100 / STEP_MS as usize),
         };
         crowd.play(0.1, 2);
         crowd
@@ -122,15 +129,14 @@ impl Crowd {
     /// Writes a player's turn if it is due, and lets the player read and send.
     fn act(&mut self, index: usize, outcome: &mut Outcome) {
         let Player { client, handle, turns, .. } = &mut self.players[index];
-        let is_due = (self.steps + index).is_multiple_of(100 / STEP_MS as usize);
-        if let Some(handle) = handle.filter(|_| is_due) {
-            self.server.write(handle, &[0; TURN_LEN]);
-            turns.push_back(self.now);
+        if let Some(handle) = handle.filter(|_| (self.is_due)(index, self.steps)) {
+            let taken = self.server.write(handle, &vec![0; self.turn_len]);
+            turns.push_back((self.now, taken));
             outcome.turns += 1.0;
         }
-        while client.readable().len() >= TURN_LEN {
-            client.consume(TURN_LEN);
-            outcome.in_time += f64::from(self.now - turns.pop_front().unwrap() <= ms(300));
+        while let Some((written, len)) = turns.pop_front_if(|it| client.readable().len() >= it.1) {
+            client.consume(len);
+            outcome.in_time += f64::from(self.now - written <= ms(300));
         }
         // Inputs, and a hash report each second.
         if self.random.f64() < (INPUTS_PER_S + 1.0) * Duration::from_millis(STEP_MS).as_secs_f64() {
@@ -148,7 +154,7 @@ impl Crowd {
         while let Some(to) = self.server.transmit(self.now, &mut bytes) {
             let (player, bytes) = (to.client.port().into(), std::mem::take(&mut bytes));
             outcome.sent += 1.0;
-            if self.bottleneck.len() < QUEUE_MAX {
+            if self.bottleneck.len() < self.queue_max {
                 self.bottleneck.push_back(Packet { direction: DOWN, player, bytes });
             } else {
                 outcome.dropped += 1.0;
@@ -239,4 +245,25 @@ fn an_outage_in_either_direction_or_both_is_not_congestion_and_hides_no_bottlene
         directions.iter().for_each(|&it| crowd.dark_until[it] = crowd.now + ms(300));
         assert!(crowd.play(2.0, 1).was_limited);
     }
+}
+
+/// A hundred players get a turn of this many bytes, all at once, each second. Jitter shuffles its packets.
+fn large_match(turn_len: usize) -> Crowd {
+    let is_due = |player, step: usize| player < 100 && step % (1000 / STEP_MS as usize) == 1;
+    Crowd { turn_len, is_due, queue_max: usize::MAX, ..Crowd::new(|_| 0.0) }
+}
+
+#[test]
+fn packets_of_a_large_turn_that_overtake_each_other_are_not_congestion() {
+    for turn_len in [3000, 8000, 17_000] {
+        let outcome = large_match(turn_len).play(0.001, 15);
+        assert!(!outcome.was_limited && !outcome.was_congested, "turns of {turn_len} bytes");
+    }
+}
+
+#[test]
+fn a_bottleneck_that_drops_parts_of_large_turns_is_congestion() {
+    let mut crowd = Crowd { turn_len: 3000, ..Crowd::new(|_| 0.0) };
+    assert!(!crowd.play(0.01, 3).was_limited);
+    assert!(crowd.play(0.6, 1).was_limited);
 }

@@ -2,6 +2,7 @@
 
 mod alarms;
 mod batch;
+mod bursts;
 mod half_open;
 mod incoming;
 mod outages;
@@ -275,6 +276,9 @@ impl Server {
         connection.wants_room |= taken < bytes.len();
         if taken > 0 {
             self.pacer.note_write();
+        }
+        if taken > PACKET_MAX {
+            connection.witnesses.bursts.note_large_write();
         }
         taken
     }

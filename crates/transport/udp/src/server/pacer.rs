@@ -6,6 +6,7 @@
 //!
 //! `journal/congestion.md` has the measurements behind the constants.
 
+use super::bursts::Bursts;
 use super::outages::{LastPassed, Outages};
 use super::shared_loss::{Overload, SharedLoss, Witness};
 use crate::loss::Losses;
@@ -64,6 +65,7 @@ pub struct Witnesses {
     outbound: Witness,
     passed_in: LastPassed,
     passed_out: LastPassed,
+    pub bursts: Bursts,
 }
 
 #[derive(Clone, Copy)]
@@ -117,6 +119,7 @@ impl Pacer {
     pub fn note_losses(&mut self, now: Time, witnesses: &mut Witnesses, losses: Losses) {
         // A new connection's packets still show that there is no outage.
         let is_believed = now - *witnesses.since.get_or_insert(now) >= BELIEVED_AFTER;
+        let Some(losses) = witnesses.bursts.sift(now, losses) else { return };
         if let Some(loss) = self.outages_in.sift(&mut witnesses.passed_in, losses.inbound)
             && is_believed
         {
