@@ -51,16 +51,22 @@ pub fn leader(cell: &mut Cell, now: Time, rng: &mut Rng) -> Result<NodeId, Refus
     Ok(chosen)
 }
 
-/// Chooses the replicas of a group that this host founds. A majority are working hosts with room,
+/// Chooses the replicas of a group that this host founds, with `home` first. A majority are working hosts with room,
 /// and so is the last if such a host is left. A slow host is taken only for want of any other.
 ///
 /// `siblings` are the other groups whose home is this host. Their successors are spread evenly, so
 /// that this host's load spreads over the cell when it dies.
-pub fn members(cell: &Cell, now: Time, rng: &mut Rng, siblings: &[&Members]) -> Option<Members> {
+pub fn members(
+    cell: &Cell,
+    now: Time,
+    rng: &mut Rng,
+    home: NodeId,
+    siblings: &[&Members],
+) -> Option<Members> {
     if cell.awaits_admission(cell.me) {
         return None;
     }
-    let mut voters = vec![cell.me];
+    let mut voters = vec![home];
     for place in 1..REPLICAS {
         let mut taken = BTreeMap::new();
         for &host in siblings.iter().flat_map(|other| other.voters.iter().skip(1).take(place)) {
@@ -229,7 +235,8 @@ mod tests {
     fn found(cell: &Cell, count: usize) -> Vec<Members> {
         let (mut rng, mut groups) = (Rng::with_seed(1), Vec::new());
         for _ in 0..count {
-            let next = members(cell, Time::ZERO, &mut rng, &groups.iter().collect::<Vec<_>>());
+            let next =
+                members(cell, Time::ZERO, &mut rng, cell.me, &groups.iter().collect::<Vec<_>>());
             groups.push(next.unwrap());
         }
         groups

@@ -24,16 +24,22 @@ const FOUNDING_RESPONSES: u32 = 12;
 impl Host {
     /// Chooses the members of a group whose home is this host. Returns `None` unless another host
     /// can take a replica, so no host founds anything alone.
+    ///
+    /// A host that is being decommissioned may be removed at any moment, so it stays out of the group if it can.
     pub(super) fn plan_group(&mut self) -> Option<Members> {
         let mut rng = self.cx.rng.fork();
+        let (cell, now) = (&self.cx.cell, self.cx.now);
         let siblings: Vec<_> = self.home_groups().map(|group| &group.consensus.members).collect();
-        placement::members(&self.cx.cell, self.cx.now, &mut rng, &siblings)
+        let is_leaving = cell.register.departures.requested().any(|it| it == cell.me);
+        let heir = is_leaving.then(|| placement::spare(cell, now, &mut rng, &[], |_| ())).flatten();
+        let mut homes = heir.into_iter().chain([cell.me]);
+        homes.find_map(|home| placement::members(cell, now, &mut rng, home, &siblings))
     }
 
     /// Founds a group for rooms, if the cell itself has been founded.
     pub(super) fn found_group(&mut self) -> Option<GroupId> {
         self.cx.cell.register.founding?;
-        let members = self.plan_group()?;
+        let members = self.plan_group().filter(|it| it.home() == Some(self.cx.me()))?;
         let is_free = |&id: &GroupId| {
             self.replicas.get(id).is_none() && self.cx.wal.notes.tombstone(id).is_none()
         };

@@ -3,6 +3,7 @@
 
 use crate::cell::{Cell, Disk, create_call};
 use ironfield_core_host::{Call, Refusal, Reply};
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{CellId, Digest, FoundingId, GroupId, MatchId, MatchSpec, NodeId};
 
 /// Ties one fixed key to a match that depends on `serial`, at whichever of these hosts can.
@@ -301,4 +302,25 @@ fn a_host_that_died_before_the_founding_does_not_keep_the_cell_in_the_first_form
         let large = MatchSpec { seats: 9, ..MatchSpec::default() };
         assert_eq!(cell.call(host, create_call(id, large)).err(), None);
     }
+}
+
+/// It may have said that it holds nothing, so its removal may be on its way.
+#[test]
+fn a_host_that_is_being_decommissioned_founds_the_key_group_on_the_others() {
+    let (mut cell, hosts) = (Cell::new(4), [1, 2, 3, 4].map(NodeId));
+    cell.run_ms(3000);
+    let (needs, leaving) = (Needs::met_by(Format::NEWEST).unwrap(), hosts[0]);
+    cell.call(hosts[1], Call::Decommission(needs, leaving)).unwrap();
+    cell.run_ms(8000);
+    assert!(cell.overview(leaving).groups.is_empty());
+
+    cell.disks.extend(hosts[1..].iter().map(|&host| (host, Disk::default())));
+    hosts[1..].iter().for_each(|&host| cell.start(host));
+    cell.run_ms(8000);
+    cell.call(leaving, Call::Init).unwrap();
+    for _ in 0..300 {
+        cell.run_ms(10);
+        assert!(cell.overview(leaving).groups.is_empty(), "it has taken a replica");
+    }
+    assert!(claim(&mut cell, &hosts, 1).is_some());
 }
