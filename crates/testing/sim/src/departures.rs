@@ -28,6 +28,8 @@ pub struct Departures {
     away: BTreeMap<usize, Time>,
     /// The hosts that are on no list of members.
     pub unlisted: BTreeSet<usize>,
+    /// The hosts whose disks were emptied after their removal.
+    emptied: BTreeSet<usize>,
     /// The hosts that have been on no blank disk since the command to remove them, and whether that was carried out.
     on_old_disks: BTreeMap<usize, bool>,
 }
@@ -109,11 +111,18 @@ impl Sim<'_> {
         for at in 0..self.world.scenario.hosts {
             let (machine, world) = (&mut self.machines[at], &mut self.world);
             let has_halted = machine.host.as_ref().is_some_and(|host| host.core.is_removed());
-            if has_halted {
+            // An emptied disk joins the first cell that it hears, and the runbook then has it emptied again.
+            let has_strayed = is_healed
+                && world.scenario.faults.iter().any(|it| it.fault == Fault::ForeignDisk)
+                && world.operator.departures.emptied.contains(&at)
+                && !machine.disk.has_moved()
+                && machine.disk.files.founding == FOREIGN_FILES.founding;
+            if has_halted || has_strayed {
+                world.operator.departures.emptied.insert(at);
                 machine.stop_twin();
                 machine.stop(MachineState::NoProcess, world);
                 machine.disk.files = Files::default();
-                world.oracle.tally.add("hosts that stopped for their removal", 1);
+                world.oracle.tally.add("hosts that stopped for their removal", has_halted.into());
                 world.operator.departures.away.entry(at).or_insert(now);
             }
             let departures = &mut world.operator.departures;
@@ -131,6 +140,7 @@ impl Sim<'_> {
                     && !has_rejoined
                 {
                     machine.disk.files = Files::default();
+                    departures.emptied.insert(at);
                 }
                 world.oracle.tally.add("ids used again", machine.disk.files.log.is_empty().into());
                 self.undo(Undo::Start(at));

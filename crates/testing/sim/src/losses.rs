@@ -231,7 +231,7 @@ impl Sim<'_> {
         self.finished = undone.is_none() && now > self.heal_at + RUN_MIN;
         if let Some(undone) = undone.filter(|_| now > self.heal_at + RUN_MAX) {
             let states: Vec<_> = self.matchmakers.iter().map(|it| it.state).collect();
-            self.world.oracle.fail("whole", format!("{undone}; the matches are in {states:?}"));
+            self.fail_unfinished("whole", format!("{undone}; the matches are in {states:?}"));
         }
     }
 

@@ -55,6 +55,8 @@ pub struct MatchModel {
     /// Whether its last status said that it is held, and whether a seat has been away at such a time.
     pub is_held: bool,
     pub was_held_for_a_seat: bool,
+    /// How long its lobby has waited for such a seat, since the faults and outside holds.
+    pub waited_to_start: Duration,
     /// If a second history has been seen, this turn or an earlier one is the first that differs.
     pub changed_by: Option<TurnNumber>,
     pub orders: Orders,
@@ -99,6 +101,7 @@ impl MatchModel {
             is_cut_off: false,
             is_held: false,
             was_held_for_a_seat: false,
+            waited_to_start: Duration::ZERO,
             changed_by: None,
             orders: Orders::default(),
             spec: spec.clone(),

@@ -31,6 +31,10 @@ pub struct Orders {
     pub played: SeatSet,
     /// The seats whose players have sent `Leave` on cue.
     pub leaving: SeatSet,
+    /// The last turn in which each seat went out of play.
+    vacated_in: BTreeMap<Seat, TurnNumber>,
+    /// The seats that were said to have had a player in that turn or since.
+    said_to_be_taken: BTreeMap<Seat, TurnNumber>,
     pub announcements: Announcements,
     /// The outcome that each seat's player of each generation gave.
     pub outcomes: BTreeMap<(Seat, PassGeneration), Vec<u8>>,
@@ -80,6 +84,14 @@ impl Orders {
         self.held_at.take_if(|_| self.leaving.covers(SeatSet::all(seats)));
     }
 
+    /// Notes that this assignment was refused since its seat has a player. The turns must bear that out.
+    pub fn on_seat_taken(&mut self, order: &Order) {
+        if let (Some(seat), Order::Announce { vacancy: Some(vacancy), .. }) = (order.seat(), order)
+        {
+            self.said_to_be_taken.insert(seat, vacancy.turns);
+        }
+    }
+
     pub(super) fn check_turn(&mut self, turn: Turn) -> Verdict {
         let number = turn.number();
         let holds = self.held_at.is_none_or(|turns| number < turns);
@@ -90,12 +102,19 @@ impl Orders {
             match event {
                 Event::Started { present } => self.playing = present,
                 Event::Joined { seat } => self.playing.insert(seat),
-                Event::Dropped { seat } => self.playing.remove(seat),
+                Event::Dropped { seat } => {
+                    self.playing.remove(seat);
+                    self.vacated_in.insert(seat, number);
+                }
                 Event::Left { seat } if self.playing.contains(seat) => {
                     self.playing.remove(seat);
+                    self.vacated_in.insert(seat, number);
                     must_end = self.playing.is_empty() && self.leaving.contains(seat);
                 }
                 Event::Assigned { seat, .. } => {
+                    let was_taken =
+                        self.said_to_be_taken.remove(&seat) <= self.vacated_in.get(&seat).copied();
+                    require("orders", was_taken, || format!("the vacant seat {seat} was refused"))?;
                     self.leaving.remove(seat);
                     must_end = false;
                 }
