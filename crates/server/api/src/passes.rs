@@ -7,7 +7,7 @@ use crate::overflow::{Sharing, cells_to_ask};
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_core_host::OrderError;
-use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes};
+use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes, Phase};
 use ironfield_protocol::limits::spectator_packets_per_s;
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::{EdgeAddress, EdgeOrder, MatchId, PassGeneration, Seat, SeatResult};
@@ -112,6 +112,10 @@ impl Node {
         }
         let status =
             self.call_cell(self.cell_to_read(id), &Inspect(id)).await.and_then(unless_cut_off)?;
+        // After a power cut, the player would pass for proof that backups have undone the loading.
+        if request.seat.is_some() && status.room.phase == Phase::Loading {
+            return Err(Error::conflict("the match is still loading"));
+        }
         if status.replicas.is_empty() {
             return Err(Error::conflict("the match has gone to the archive; fetch its replay"));
         }

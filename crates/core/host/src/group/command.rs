@@ -101,6 +101,8 @@ pub enum Command<'a> {
     InheritKeys(Needs<3>, Vec<TiedKey>),
     /// Notes a seat that has come after a hold, with turns that the room lacks.
     OtherHistory(Needs<3>, MatchId, Seat),
+    /// Notes that backups have lost a match which has clients, and removes it if they have left it loading.
+    GiveUpLost(Needs<3>, MatchId),
     /// Increments a counter in the state. It is proposed only in the rehearsal of an upgrade, where
     /// it stands for a new kind of command.
     Rehearse(Needs<REHEARSAL>),

@@ -201,7 +201,15 @@ impl Leading<'_> {
         };
         let asker = Asker::Edge(feed, Box::new(answer));
         let waiter = Waiter { asker, until: self.cx.now + CALL_TIMEOUT };
-        self.leader.waiters.unconfirmed.push(waiter);
+        // A retry of its creation would otherwise give it other turns, once its players have gone.
+        let is_news = is_lost && !self.state.has_given_up(id);
+        let Some(needs) = Needs::met_by(self.cx.formats.in_use).filter(|_| is_news) else {
+            return self.leader.waiters.unconfirmed.push(waiter);
+        };
+        match self.consensus.propose(&Command::GiveUpLost(needs, id), self.cx) {
+            Some(index) => self.leader.waiters.by_index.push_back((index, waiter)),
+            None => waiter.refuse(None, self.cx),
+        }
     }
 
     /// Sends `message` to an edge once this replica has confirmed that it still leads. A deposed
@@ -289,6 +297,10 @@ impl Leading<'_> {
     fn answer(&mut self, waiter: Waiter, outcome: &Outcome) {
         let (call, operation) = match &waiter.asker {
             Asker::Api(call, operation) => (*call, operation),
+            // The match that was to be given up has been made meanwhile.
+            Asker::Edge(..) if matches!(outcome, Outcome::Refused(_)) => {
+                return waiter.refuse(None, self.cx);
+            }
             Asker::Edge(feed, answer) => {
                 if self.cx.feeds.is_open(feed.edge) {
                     self.cx.out.edge(feed.edge, answer);

@@ -27,6 +27,9 @@ impl Leading<'_> {
         let Ok((slot, hosted)) = self.state.find(room) else {
             return self.deny_once_confirmed(feed, room);
         };
+        if hosted.loading && hosted.held.is_some() && urgency == Urgency::Player {
+            self.give_up_undone_loading(slot, room);
+        }
         let due_in = self.leader.due_in(self.cx.now, slot, hosted);
         // An older edge makes no claims, so a held room's players must find another.
         let (format, feeds_max) = (self.cx.out.edge_format(edge), feeds_max(hosted.room.spec()));

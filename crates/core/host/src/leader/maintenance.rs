@@ -31,6 +31,9 @@ const LINGERS_BETWEEN_PAGES_MAX: u32 = 10;
 const ARCHIVE_RETRY_AFTER: Duration = Duration::from_secs(3);
 const LOAD_GIVEN_UP_AFTER: Duration = Duration::from_secs(600);
 
+/// The API sends a match's next piece within this time, even across a failover.
+const NEXT_PIECE_WITHIN: Duration = Duration::from_secs(10);
+
 impl super::Leader {
     pub fn unarchived(&self) -> usize {
         self.maintenance.unarchived
@@ -197,6 +200,19 @@ impl Leading<'_> {
             && (now - watched_at >= linger
                 || now - ended_at >= linger.saturating_mul(LINGERS_MAX)
                 || self.consensus.members.all().any(needs_room))
+    }
+
+    /// Gives up a held match that a player asks for, if its loading stands still. No pass is issued during a loading,
+    /// so backups have lost the rest. It is then like any match that they have lost.
+    pub(super) fn give_up_undone_loading(&mut self, slot: Slot, id: MatchId) {
+        if let Some(Retirement::Loading(at)) = self.leader.led(slot).map(|it| it.retirement)
+            && self.cx.now - at >= NEXT_PIECE_WITHIN
+            && let Some(needs) = Needs::met_by(self.cx.formats.in_use)
+            && let Some(released) = self.release(Command::GiveUpLost(needs, id))
+            && let Some(led) = self.leader.led(slot)
+        {
+            led.retirement = released;
+        }
     }
 
     fn release(&mut self, command: Command) -> Option<Retirement> {

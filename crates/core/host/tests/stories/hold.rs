@@ -1,7 +1,7 @@
 //! What becomes of a match once its group must hold.
 
 use crate::cell::{Cell, Disk, create_call};
-use ironfield_core_host::{Announcement, Call, Order, Refusal, Reply, Vacancy};
+use ironfield_core_host::{Announcement, Call, CallId, Input, Order, Refusal, Reply, Vacancy};
 use ironfield_protocol::api::{MatchStatus, Phase};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::format::{Format, Needs};
@@ -1112,13 +1112,31 @@ fn a_match_that_was_created_after_the_backups_is_said_to_be_cut_off_and_is_not_d
     let Ok(Reply::Id(never_made)) = story.call(Call::Allocate) else { panic!("no id") };
     assert_eq!(never_made.group(), id.group());
     assert_eq!(story.call(Call::Inspect(never_made)), Err(Refusal::NoSuchMatch));
+    let retry = story.call(create_call(id, MatchSpec::default()));
+    assert!(matches!(retry, Err(Refusal::NoEffect(_))), "it is made again after its cut-off");
+}
 
+#[test]
+fn a_lost_match_that_is_made_again_before_any_player_has_asked_for_it_is_held() {
+    let (mut story, id) = with_a_match_lost(|_, _| {});
     let Ok(Reply::Status(again)) = story.call(create_call(id, MatchSpec::default())) else {
         panic!()
     };
     assert!(again.held, "a retry started it afresh without hearing its players");
     story.cell.idle_s(601);
     assert!(matches!(story.call(Call::Inspect(id)), Ok(Reply::Status(status)) if !status.held));
+}
+
+#[test]
+fn no_player_hears_of_a_cut_off_while_a_retry_is_making_its_lost_match_again() {
+    let (mut story, id) = with_a_match_lost(|_, _| {});
+    let (leader, create) = (story.leader(), create_call(id, MatchSpec::default()));
+    story.cell.give(leader, Input::Call(CallId(0), create));
+    let (feed, from, urgency) = (FeedId(1000), Some(5), Urgency::Player);
+    story.cell.tell(leader, &ToHost::Open { feed, match_id: id, from, urgency });
+    assert!(matches!(story.cell.next_reply(), Ok(Reply::Status(again)) if again.held));
+    story.cell.run_ms(100);
+    assert!(story.cell.cut_offs.is_empty());
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A create from a replay is interrupted, and is tried again just as its leader gives the match up.
 
-use crate::cell::Cell;
+use crate::cell::{Cell, create_call};
 use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{MatchId, MatchSpec, NodeId, frame};
@@ -76,15 +76,67 @@ fn knock(cell: &mut Cell, match_id: MatchId, seconds: u64) {
     }
 }
 
+/// No retry may make the match again, even after a compaction and another hold.
+#[track_caller]
+fn assert_stays_cut_off(cell: &mut Cell, id: MatchId, create: Call) {
+    for _ in 0..3 {
+        // A new leader asks the archive first.
+        let leader = cell.raft_leaders(id)[0];
+        assert!(cell.call(leader, create.clone()).is_err(), "the match is made again");
+        cell.run_ms(100);
+        let answer = cell.call(leader, create.clone());
+        assert!(
+            matches!(&answer, Err(Refusal::NoEffect(why)) if why.contains("cut off")),
+            "{answer:?}"
+        );
+        cell.idle_s(100);
+        (1..=3).for_each(|host| cell.start(NodeId(host)));
+        cell.run_ms(3000);
+    }
+}
+
 #[test]
-#[should_panic(expected = "the players are still turned away")]
 fn the_players_of_a_match_whose_loading_backups_have_undone_are_told_that_it_is_cut_off() {
-    let (mut cell, id, [_, first, last]) = interrupted();
+    let (mut cell, id, [create, first, last]) = interrupted();
     cell.call(LEADER, first).unwrap();
+    // Another match keeps the group from being disbanded.
+    cell.play();
+    cell.stop_watching();
     let backups = cell.disks.clone();
-    cell.call(LEADER, last).unwrap();
+    cell.call(LEADER, last.clone()).unwrap();
     cell.disks = backups;
     (1..=3).for_each(|host| cell.start(NodeId(host)));
     knock(&mut cell, id, 30);
     assert_eq!(cell.cut_offs, [0], "the players are still turned away");
+    assert_eq!(cell.call(cell.raft_leaders(id)[0], last), Err(Refusal::LoadingInterrupted));
+    assert_stays_cut_off(&mut cell, id, create);
+}
+
+#[test]
+fn a_match_that_backups_lack_is_not_made_again_once_a_player_has_heard_that_it_is_cut_off() {
+    let mut cell = Cell::new(3);
+    cell.play();
+    cell.stop_watching();
+    let Ok(Reply::Id(id)) = cell.call(LEADER, Call::Allocate) else { panic!("no id") };
+    let (backups, create) = (cell.disks.clone(), create_call(id, MatchSpec::default()));
+    cell.call(LEADER, create.clone()).unwrap();
+    cell.disks = backups;
+    (1..=3).for_each(|host| cell.start(NodeId(host)));
+    knock(&mut cell, id, 30);
+    assert_eq!(cell.cut_offs, [0]);
+    assert_stays_cut_off(&mut cell, id, create);
+}
+
+#[test]
+fn a_loading_outlasts_a_power_cut_and_a_player_who_comes_while_it_goes_on() {
+    let (mut cell, id, [_, first, last]) = interrupted();
+    knock(&mut cell, id, 30);
+    (1..=3).for_each(|host| cell.start(NodeId(host)));
+    cell.run_ms(30_000);
+    for piece in [first.clone(), first] {
+        cell.call(cell.raft_leaders(id)[0], piece).unwrap();
+        knock(&mut cell, id, 8);
+    }
+    cell.call(cell.raft_leaders(id)[0], last).unwrap();
+    assert!(cell.cut_offs.is_empty());
 }

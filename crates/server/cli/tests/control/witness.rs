@@ -3,10 +3,14 @@
 use crate::archive::{end, plan_s3, start_s3};
 use crate::lab::{Lab, until};
 use crate::player::play;
+use crate::saves::post;
+use ironfield_client::{Client, Failure, Notice, Options};
 use ironfield_loadtest::cluster::{ChildGuard, disk};
 use ironfield_protocol::CutOffReason;
-use ironfield_protocol::api::Created;
+use ironfield_protocol::api::ProblemCode::Conflict;
+use ironfield_protocol::api::{Created, MatchPage, Phase};
 use serde_json::json;
+use std::time::Duration;
 
 fn cell_with_a_bucket() -> (Lab, ChildGuard) {
     let mut lab = Lab::new(false);
@@ -34,22 +38,31 @@ fn cut_power(lab: &mut Lab) {
     (1..=3).for_each(|host| lab.kill(host));
 }
 
+fn copy(lab: &Lab, from: &str, to: &str) {
+    let path = |name, host| lab.path(&format!("{name}-{host}"));
+    (1..=3).for_each(|host| disk::copy(&path(from, host), &path(to, host)).unwrap());
+}
+
+fn back_up(lab: &mut Lab) {
+    (1..=3).for_each(|host| lab.signal(host, libc::SIGSTOP));
+    copy(lab, "data", "backup");
+    (1..=3).for_each(|host| lab.signal(host, libc::SIGCONT));
+}
+
+fn restore(lab: &mut Lab) {
+    cut_power(lab);
+    copy(lab, "backup", "data");
+    (1..=3).for_each(|host| lab.start(host));
+}
+
 #[test]
 fn backups_of_every_disk_are_exposed_though_all_have_rebooted_and_no_player_returns() {
     let (mut lab, _s3) = cell_with_a_bucket();
     let id = lab.api(1).create_running("witnessed");
-    let copy = |lab: &Lab, from: &str, to: &str| {
-        let path = |name, host| lab.path(&format!("{name}-{host}"));
-        (1..=3).for_each(|host| disk::copy(&path(from, host), &path(to, host)).unwrap());
-    };
-    (1..=3).for_each(|host| lab.signal(host, libc::SIGSTOP));
-    copy(&lab, "data", "backup");
-    (1..=3).for_each(|host| lab.signal(host, libc::SIGCONT));
+    back_up(&mut lab);
     let younger = lab.api(1).create_running("younger");
     await_records(&lab);
-    cut_power(&mut lab);
-    copy(&lab, "backup", "data");
-    (1..=3).for_each(|host| lab.start(host));
+    restore(&mut lab);
 
     lab.await_problem(1, &format!("Group {} stands still", id.group()));
     for id in [id, younger] {
@@ -111,4 +124,34 @@ fn health_fails_while_a_bucket_that_works_refuses_the_records_and_not_in_an_outa
     lab.await_members(1, 3);
     let turns = lab.api(1).status_once(id, |_| true).room.turns;
     lab.api(1).status_once(id, |status| status.room.turns > turns + 10);
+}
+
+#[test]
+fn without_a_bucket_a_fork_whose_loading_backups_have_undone_is_cut_off_and_stays_so() {
+    let mut lab = Lab::new(false).with_cell("");
+    let api = lab.api(1);
+    let parent = api.create_running("parent");
+    api.status_once(parent, |it| it.room.turns > 7);
+    let (line, body) = (format!("POST /v1/matches/{parent}/fork"), json!({ "turns": 7 }));
+    let fork = || post(&api, parent, "fork", Some("once"), body.clone());
+    (1..=3).for_each(|host| lab.switch(host, "archive_down on"));
+    let id = until("a fork is left loading", || {
+        assert_eq!(api.send(&line, Some("once"), body.to_string().into()).status, 503);
+        let matches = api.try_get::<MatchPage>("/v1/matches")?.matches;
+        Some(matches.iter().find(|it| it.room.phase == Phase::Loading)?.id)
+    });
+    post(&api, id, "passes", None, json!({ "seat": 0 })).assert_refused(409, Conflict, "loading");
+    back_up(&mut lab);
+    (1..=3).for_each(|host| lab.switch(host, "archive_down off"));
+    let made: Created = fork().json();
+    restore(&mut lab);
+
+    let mut player = Client::connect(made.passes[0].clone(), Options::default()).unwrap();
+    let failure = until("the player is answered", || {
+        player.wait(Duration::from_millis(50));
+        assert!(player.next_request().is_none());
+        std::iter::from_fn(|| player.next_notice()).find(|it| matches!(it, Notice::Failed(_)))
+    });
+    assert_eq!(failure, Notice::Failed(Failure::CutOff { turns: 0 }));
+    fork().assert_refused(409, Conflict, "cut off");
 }
