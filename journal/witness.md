@@ -83,19 +83,29 @@ and excuses no lost entry if the bucket could have exposed its disk. These are s
 Most backups of that mix are under two seconds old, and so within the witness's blind spot. One of those runs with a bucket still ended at a changed turn that no player could notice.
 The witness exposes all of eight scripted restores after 4.5 s or more.
 
-Of 1,940 runs of fourteen mixes with a bucket, one fails: seed 1189 of `plain,backups,officials,witness` does not finish in time. Its group has a leader and its hold has ended, but a
-player has vanished while loading a recorded log, and the start apparently waits for it, as in [seed 725959](simulator.md) without a bucket.
+Of 1,940 runs of fourteen mixes with a bucket, one fails: seed 1189 of `plain,backups,officials,witness` does not finish in time. A player came to a match from a replay and vanished, and the log
+does not say that it was ready. So the start waits two minutes for it after the hold, which is `loser-delays-a-fork`, as in [seed 725959](simulator.md) without a bucket. A probe with a longer limit
+showed the match start then, and pass every check. The limit is unchanged, so the seed still fails.
 
 All 384 of the host's stories were also run once with a bucket. The 29 that went otherwise are those that need backups to pass unnoticed.
 
-Those runs, and the planted bugs, were before rules 4 and 5. With those rules, 360 runs of three mixes pass.
+Those runs, and the planted bugs, were before rules 4 and 5. With those rules, four of 4,900 runs fail:
+
+| Seed | What happens |
+|---|---|
+| 9002138 of `plain,backups,officials,witness` | The same as 1189, by the same probe. |
+| 9002385 of that mix | Backups that lack 214 ms revive a pass. |
+| 9002238 of that mix | A hold does not end. Apparently one player is gone, and the others are too far behind to confirm the log. |
+| 9001342 of `plain,departures,losses,forget,witness` | Every group is sealed, and no new key group is founded. The link between hosts 1 and 2 is cut for good, which is the likely cause. Not traced. |
+
+The 51 tests on real processes that use a bucket passed six times in a row beside its writes.
 
 Each of seven planted bugs is caught, three by the simulator's `witness` tests and four by the host's stories of that name. On real processes, backups of three
 rebooted hosts stop their group, and two players play through two true power cuts, the second with the bucket dead.
 
 ## What is left
 
-- A cell whose archive is in folders has no witness, nor has one before format 3.
+- A cell whose archive is in folders has no witness, nor has one before format 3. `ended-match-revived` needs folders, so it is as it was.
 - Backups pass if they lack only the last 2 s or so before the hosts stopped, or only what was saved while the bucket was down or being moved.
 - They pass if the bucket is silent for 5 s when the hosts start. A later read changes nothing, by rule 5.
 - Rule 5 does not apply while some replica has yet to take part, nor after a reboot if the lost history had eight or more of them. A late read can then still stop groups that have lost nothing.
@@ -108,6 +118,9 @@ In each case the hold works as before.
 This is not built. `accept-loss` could leave a fence in the bucket, for hosts to read while a peer is silent. But
 [lost-hosts-run-on](../docs/known-issues.md#lost-hosts-run-on) is about copies in *folders* that only the lost hosts have, or that they have missed. A cell with
 a bucket has no such copies, and a cell with folders has no bucket.
+
+With a bucket, a fence would do harm of its own. Two hosts that were accepted as lost may be playing a match whose result would outrank its cut-off. And a cell that is restored from
+before a removal would lose a host that has a last copy again.
 
 A fence in etcd would reach some of those cells. It is sound only if a host that cannot read it serves nothing, since a partition that hides
 a peer may hide etcd too. One dead host beside an outage of etcd would then stop the archive. A fence that is heeded only when it can be read promises nothing.
