@@ -622,11 +622,14 @@ impl Route {
         self.attempts.iter().map(|conn| conn.expires).chain(silent_at).fold(dial_at, Time::min)
     }
 
-    pub fn tick(&mut self, now: Time, ticket: &str, start: Start, out: &mut Output) {
+    pub fn expire_attempts(&mut self, now: Time, out: &mut Output) {
         while let Some(conn) = self.attempts.iter().find(|conn| now >= conn.expires) {
             out.setback = Some((conn.id, "no answer came".into()));
             self.drop_conn(now, conn.id, out);
         }
+    }
+
+    pub fn tick(&mut self, now: Time, ticket: &str, start: Start, out: &mut Output) {
         match &self.current {
             Some(conn) if now >= self.due(conn) => {
                 if !self.interrupted {

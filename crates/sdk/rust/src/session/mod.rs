@@ -343,6 +343,8 @@ impl Session {
                 _ => None,
             };
             self.route.loaded = self.playback.snapshot_turn();
+            // The standby must have its turn between one attempt and the next.
+            self.route.expire_attempts(now, &mut self.out);
             self.tick_standby(now);
             self.route.tick(now, &self.ticket, start, &mut self.out);
         }

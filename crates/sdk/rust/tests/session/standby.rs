@@ -404,3 +404,18 @@ fn a_game_whose_standby_brings_another_games_input_sends_nothing_until_it_is_wel
     rig.welcome(rig.newest());
     assert_eq!(rig.conns[rig.newest()].input_seqs(), [seq]);
 }
+
+/// The standby's turns keep this from being an outage, so the advice is heeded and only a dead edge is dialled.
+#[test]
+fn a_standby_that_is_accepted_during_an_attempt_takes_the_seat_when_that_fails() {
+    let mut rig = Rig::with(Some(SEAT), true);
+    rig.welcome(PRIMARY);
+    assert_eq!(next_dial(&mut rig, PRIMARY), 2);
+    let down = vec![NodeId(2), NodeId(3)];
+    rig.say(PRIMARY, ServerMessage::Advice { is_congested: false, down });
+    rig.hang_up(PRIMARY);
+    rig.say(STANDBY, ServerMessage::Alive);
+    rig.live(STANDBY, 15);
+    let is_hello = |it: &ClientMessage| matches!(it, ClientMessage::Hello { .. });
+    assert!(rig.conns[STANDBY].messages().iter().any(is_hello));
+}
