@@ -72,6 +72,8 @@ pub(super) struct Uploads {
     failed: BTreeMap<TurnNumber, SeatSet>,
     /// The snapshots whose bytes passed their check, and which the host still holds.
     checked: Vec<StoredSnapshot>,
+    /// The turn of the newest that the host has evicted. To upload it again unasked would only evict another room's.
+    evicted_turn: Option<TurnNumber>,
     /// The uploads in progress, in the order in which they were asked for.
     under_way: Vec<Upload>,
     requests: VecDeque<Request>,
@@ -113,6 +115,7 @@ impl Uploads {
             stallers: SeatSet::EMPTY,
             failed: BTreeMap::new(),
             checked: Vec::new(),
+            evicted_turn: None,
             under_way: Vec::new(),
             requests: VecDeque::new(),
             searches: Vec::new(),
@@ -235,7 +238,8 @@ impl Uploads {
     }
 
     pub fn evicted(&mut self, name: PackedDigest) {
-        self.checked.retain(|stored| stored.name != name);
+        let evicted = self.checked.extract_if(.., |stored| stored.name == name);
+        self.evicted_turn = evicted.map(|it| it.header.claim.turn).max().max(self.evicted_turn);
     }
 
     pub fn len_under_way(&self) -> u32 {
@@ -292,6 +296,7 @@ impl Uploads {
     fn ask(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {
         if self.policy == UploadPolicy::Periodic
             && let Some(winner) = room.winners(TurnNumber::MAX).next()
+            && Some(winner.claim.turn) > self.evicted_turn
             && let Some(effect) = self.ask_for(now, room, &winner)
         {
             return Some(effect);

@@ -74,6 +74,23 @@ fn a_periodic_upload_needs_no_asker() {
     assert_eq!((table.asked.len(), &table.found[..]), (1, &[Some(600)][..]));
 }
 
+/// It would only evict another room's, which would then do the same.
+#[test]
+fn a_periodic_upload_that_is_evicted_is_repeated_only_for_an_asker() {
+    let mut table = Table::around(Room::new(spec(2), false), UploadPolicy::Periodic);
+    table.seat_everyone();
+    table.run_through(600);
+    vouch(&mut table, &[0, 1], TRUE, STATE);
+    table.run(1);
+    upload(&mut table, STATE);
+    table.sequencer.snapshot_evicted(PackedDigest::of(&lz4_flex::block::compress(STATE)));
+    table.run(50);
+    assert_eq!(table.asked.len(), 1);
+    table.find_snapshot(NEWEST);
+    upload(&mut table, STATE);
+    assert_eq!(table.found, [Some(600)]);
+}
+
 #[test]
 fn two_quick_colluders_do_not_beat_two_slower_honest_seats() {
     let mut table = voting(4);
