@@ -99,7 +99,14 @@ impl OrderCase<'_> {
             _ => None,
         });
         let have_it = answers.iter().filter(|it| !is_missed(it.1)).map(|it| *it.0).collect();
+        let unasked = self.may_know_of_a_loss(&have_it);
         let doubt = match (refusal_among(answers).or(no_effect), may_have_acted) {
+            (Some(why), None) if refusal_among(answers).is_none() && !unasked.is_empty() => {
+                Some(format!(
+                    "{why}, unless host(s) {} have accepted its loss, which is then taken back",
+                    listed(&unasked)
+                ))
+            }
             (Some(why), None) => return Err(OrderFailure::Refused(why)),
             (None, None) => return Err(OrderFailure::Unheard("no host answered".into())),
             _ if !running.is_empty() => {
@@ -110,6 +117,14 @@ impl OrderCase<'_> {
             _ => self.lack_of_quorum(&have_it),
         };
         doubt.map_or(Ok(()), |why| Err(OrderFailure::InDoubt(why)))
+    }
+
+    /// The hosts beyond those `present` at which a take-back that finds nothing to do may yet have an effect. It bars
+    /// any earlier order all the same, and a lone host can accept a loss.
+    fn may_know_of_a_loss(&self, present: &BTreeSet<NodeId>) -> Vec<NodeId> {
+        let Call::GiveUp { host, given_up: false } = *self.bare_order() else { return Vec::new() };
+        let absent = self.hosts.keys().copied().filter(|it| *it != host && !present.contains(it));
+        absent.filter(|&it| !self.is_seen(it, |it| it.lost)).collect()
     }
 
     fn bare_order(&self) -> &Call {
