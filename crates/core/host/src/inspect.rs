@@ -4,6 +4,7 @@
 //! more rare things happen. Checking the invariant itself finds the bug without waiting for those.
 
 pub use crate::cell::ages::{Age, Ages, Past};
+pub use crate::cell::decisions::Verdict;
 pub use crate::cell::incarnation::Incarnation;
 pub use crate::raft::log::{Entry, Log};
 pub use crate::raft::members::{Change, Members};

@@ -1,6 +1,7 @@
 //! The simulation's true time, the queue of events that are due in it, and the one random number
 //! generator. Machines' clocks differ from true time, but everything happens in its order.
 
+use crate::commands::{CommandEvent, Step};
 use crate::datagram::InFlight;
 use crate::fault::{Planned, Undo};
 use crate::machine::ProcessEvent;
@@ -28,6 +29,8 @@ pub enum Event {
     Bot(usize),
     Matchmaker(usize, MatchmakerEvent),
     Official(usize, OfficialEvent),
+    /// An event for that step of an operator's command.
+    Command(usize, Step, Box<CommandEvent>),
     /// It is time for the periodic tasks: connections between servers are redialled or timed out,
     /// and the operator looks at the cell.
     Periodic,

@@ -153,6 +153,9 @@ impl Sim<'_> {
 
     /// Notes the group or the hosts that this call gives up, if it is such a command.
     pub fn note_command(&mut self, call: &Call) {
+        if let Call::AsOf(_, order) = call {
+            return self.note_command(order);
+        }
         if let Call::AcceptDamage(group) = call
             && !self.world.oracle.causes.given_up.contains(group)
         {
