@@ -324,7 +324,7 @@ impl Leading<'_> {
             if due_rates & 1 << turn_hz != 0
                 && hosted.may_go_on()
                 && let Some(led) = self.leader.led(slot)
-                && let Some(sequencer) = &mut led.sequencer
+                && let Some(sequencer) = led.writer()
             {
                 command::put_record(&mut records, slot, |out| sequencer.close(now, unix_s, out));
                 led.collect_receipts(&mut receipts);

@@ -52,7 +52,7 @@ impl Leading<'_> {
     pub fn on_archive_answer(&mut self, id: MatchId, answer: InArchive) {
         match answer {
             _ if self.leader.hear_archive(self.cx.now, id, answer) => {}
-            InArchive::Yes => _ = self.consensus.propose(&Command::FoundInArchive(id), self.cx),
+            InArchive::Yes => self.release_archived(id),
             InArchive::No => _ = self.leader.reserved.insert(id, self.cx.now + RESERVATION),
             InArchive::Unlikely | InArchive::Unknown => {}
         }
@@ -233,7 +233,7 @@ impl Leading<'_> {
         for waiter in &waiters {
             if let Asker::Owed(feed, _) = waiter.asker
                 && let Some((_, slot)) = self.cx.feeds.find(feed.edge, feed.id)
-                && let Some(Led { sequencer: Some(sequencer), .. }) = self.leader.led(slot)
+                && let Some(sequencer) = self.leader.led(slot).and_then(Led::writer)
             {
                 command::put_record(&mut records, slot, |out| sequencer.write_notes(out));
             }

@@ -6,7 +6,7 @@ use crate::group::hold::Place;
 use crate::group::state::Hosted;
 use crate::interface::InArchive;
 use crate::leader::hearing::{Hearing, Verdict};
-use crate::leader::state::{Leader, Leading, Led};
+use crate::leader::state::{Leader, Leading, Led, Retirement};
 use crate::leader::subscribers::Holder;
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::ToEdge;
@@ -161,7 +161,9 @@ impl Leading<'_> {
         });
         leader.links_due.retain(|_, until| cx.now < *until);
         for (&id, hearing) in leader.hearings.iter_mut().filter(|(_, it)| !it.is_decided) {
-            let Ok((_, Hosted { room, held: Some(held), .. })) = state.find(id) else { continue };
+            let Ok((slot, Hosted { room, held: Some(held), .. })) = state.find(id) else {
+                continue;
+            };
             if hearing.pass_time(cx.now, room, held)
                 && let Some(needs) = Needs::met_by(cx.formats.in_use)
             {
@@ -182,6 +184,12 @@ impl Leading<'_> {
                     Verdict::Release => Command::FoundInArchive(id),
                 };
                 hearing.is_decided = consensus.propose(&command, cx).is_some();
+                if hearing.is_decided
+                    && let Verdict::Release = verdict
+                    && let Some(Some(led)) = leader.rooms.get_mut(slot.0 as usize)
+                {
+                    led.retirement = Retirement::Released;
+                }
             } else if hearing.should_ask_archive(cx.now) {
                 cx.ask_archive(id, leader.term);
             }

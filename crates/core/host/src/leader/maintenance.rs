@@ -215,6 +215,16 @@ impl Leading<'_> {
         }
     }
 
+    /// Releases a match that the archive has, though this log does not show its end.
+    pub(super) fn release_archived(&mut self, id: MatchId) {
+        if let Some(released) = self.release(Command::FoundInArchive(id))
+            && let Ok((slot, _)) = self.state.find(id)
+            && let Some(led) = self.leader.led(slot)
+        {
+            led.retirement = released;
+        }
+    }
+
     fn release(&mut self, command: Command) -> Option<Retirement> {
         self.consensus.propose(&command, self.cx).map(|_| Retirement::Released)
     }

@@ -34,10 +34,10 @@ impl Leading<'_> {
         if !self.consensus.can_propose() {
             return Err(Refusal::NotLeader { hint: None });
         }
-        let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot)
-        else {
+        let Some(led @ Led { sequencer: Some(_), .. }) = self.leader.led(slot) else {
             return Err(OrderError::NotStarted.into());
         };
+        let sequencer = led.writer().ok_or(Refusal::Unavailable)?;
         let (mut records, mut obeyed) = (Vec::new(), Ok(false));
         command::put_record(&mut records, slot, |out| {
             obeyed = sequencer.obey(now, order, out);
@@ -49,7 +49,7 @@ impl Leading<'_> {
         let index = self.consensus.propose(&Command::Records(&records), self.cx);
         let index = index.expect("a leader that may propose");
         if let Some(seat) = order.seat() {
-            subscribers.unseat(seat);
+            led.subscribers.unseat(seat);
         }
         self.leader.orders.push_back((index, slot, order.seat()));
         Ok(())

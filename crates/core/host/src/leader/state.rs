@@ -80,6 +80,14 @@ pub(super) struct Led {
     pub(super) watched_at: Time,
 }
 
+impl Led {
+    /// The sequencer, if the log may take its records. A record names only a slot, which is another
+    /// match's as soon as this one's release is in the log.
+    pub(super) fn writer(&mut self) -> Option<&mut Sequencer> {
+        self.sequencer.as_deref_mut().filter(|_| !matches!(self.retirement, Retirement::Released))
+    }
+}
+
 /// A leader, together with the other parts of the host that its operations need.
 pub struct Leading<'a> {
     pub leader: &'a mut Leader,

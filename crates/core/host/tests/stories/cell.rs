@@ -97,6 +97,8 @@ pub struct Cell {
     /// While this is set, no host can store a peer's copy of a damaged segment.
     pub repairs_fail: bool,
     pub archive_is_down: bool,
+    /// How often a host has asked whether the archive has a match.
+    pub archive_questions: usize,
     /// What each host has recorded in the bucket, and how many requests they have made of it.
     pub age_records: BTreeMap<NodeId, Vec<u8>>,
     pub witness_requests: usize,
@@ -665,6 +667,7 @@ impl Cell {
                 Done::Witnessed(is_reached.then(|| held.into()))
             }
             Job::AskArchive { room, term, .. } => {
+                self.archive_questions += 1;
                 let answer = match self.archived.contains(&room) {
                     _ if self.archive_is_down => InArchive::Unknown,
                     true => InArchive::Yes,

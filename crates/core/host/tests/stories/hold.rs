@@ -1310,3 +1310,37 @@ fn a_seal_during_a_hold_keeps_no_turn_that_only_a_deposed_leader_had() {
         assert!(crate::sealing::seal(&mut story.cell, &HOSTS, story.id) <= saved);
     }
 }
+
+#[test]
+fn a_new_match_gets_no_note_of_the_released_one_whose_slot_it_takes() {
+    let mut story = Story::playing();
+    let backups = story.cell.disks.clone();
+    story.call(Call::End(story.id)).unwrap();
+    story.cell.run_ms(2000);
+    story.cell.archive_is_down = true;
+    story.restore(backups);
+    story.attach(0, None, None);
+    story.cell.archive_is_down = false;
+    let (leader, feed, seat) = (story.leader(), story.cell.feed(), Seat(0));
+    let Ok(Reply::Id(id)) = story.call(Call::Allocate) else { panic!("no id") };
+    assert_eq!(id.group(), story.id.group());
+
+    story.cell.sync_time = std::time::Duration::from_millis(80);
+    let asked = story.cell.archive_questions;
+    while story.cell.archive_questions == asked {
+        story.cell.run_ms(1);
+    }
+    story.attach(2, None, None);
+    cov_mark::check!(archived_match_was_not_revived);
+    let spec = MatchSpec { seats: 3, ..MatchSpec::default() };
+    story.cell.give(leader, Input::Call(CallId(0), create_call(id, spec)));
+    story.cell.run_ms(5);
+    let outcome = ToHost::Outcome { feed, seat, outcome: b"old", is_early: false, played: None };
+    story.cell.tell(leader, &outcome);
+    story.attach(1, None, None);
+    story.cell.next_reply().unwrap();
+    story.cell.run_ms(300);
+
+    story.id = id;
+    assert_eq!(story.status().result.seats[0].outcome, None);
+}
