@@ -1341,6 +1341,6 @@ fn a_new_match_gets_no_note_of_the_released_one_whose_slot_it_takes() {
     story.cell.next_reply().unwrap();
     story.cell.run_ms(300);
 
-    story.id = id;
-    assert_eq!(story.status().result.seats[0].outcome, None);
+    let Ok(Reply::Status(ended)) = story.call(Call::End(id)) else { panic!("no end") };
+    assert_eq!(ended.result.unwrap().seats[0].outcome, None);
 }
