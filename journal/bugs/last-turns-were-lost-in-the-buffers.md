@@ -23,7 +23,7 @@ The Rust SDK reads a connection that has ended to its end. With no connection it
 ## Test
 
 `the_leader_is_told_of_a_client_that_has_not_read_the_end_of_its_match`, `a_player_whose_socket_is_full_keeps_its_seat_for_as_long_as_it_is_heard`, `a_slow_game_that_loses_its_edge_takes_its_seat_at_another`,
-`a_slow_game_loses_no_turn_that_came_before_a_hang_up` and `a_slow_game_with_unread_bytes_notices_that_its_edge_has_hung_up`.
+`a_slow_game_loses_no_turn_that_came_before_a_hang_up` and `a_slow_game_notices_that_its_edge_has_hung_up`.
 
 ## Cost
 

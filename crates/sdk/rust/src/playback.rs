@@ -3,18 +3,17 @@
 use crate::request::{Request, SavedTurn};
 use crate::saved_states::useful_turns;
 use ironfield_protocol::client::SnapshotClaim;
+use ironfield_protocol::replay::MATCH_BYTES_MAX;
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::{MatchSpec, Seat, SeatSet, StateHash, Time, TurnNumber};
 use std::collections::VecDeque;
 
-/// When this many bytes of turns are waiting, the session stops reading. Further turns then wait on
-/// the server.
+/// When this many bytes of turns are waiting, a viewer stops fetching. Further turns then wait in the cache.
 const WAITING_BYTES_HIGH: usize = 256 << 10;
-/// The same for a viewer, which keeps several seconds of turns in hand.
+/// The same for one that is paced, which keeps several seconds of turns in hand.
 const PACED_BYTES_HIGH: usize = 4 << 20;
-/// When this many bytes are waiting, the session disconnects for a while. Only an owner that
-/// ignores `wants_bytes` can get here.
-const WAITING_BYTES_MAX: usize = 16 << 20;
+/// When this many bytes are waiting, the session disconnects for a while. That is more than a match's turns come to.
+const WAITING_BYTES_MAX: usize = 2 * MATCH_BYTES_MAX;
 /// The approximate memory cost of a waiting turn, in addition to its bytes.
 const TURN_OVERHEAD_BYTES: usize = 64;
 /// When more turns than this are waiting, the game is behind and none is delayed. The jitter buffer

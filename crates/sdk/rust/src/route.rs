@@ -386,6 +386,7 @@ impl Route {
     }
 
     /// Restarts the silence timer. The client has not been reading, so the edge was not at fault.
+    #[cfg(feature = "test-hooks")]
     pub fn reset_silence_timer(&mut self, now: Time) {
         if let Some(conn) = &mut self.current {
             conn.heard = now;

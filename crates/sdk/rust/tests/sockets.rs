@@ -5,7 +5,7 @@ use ironfield_client::{
 };
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::client::{ClientMessage, CloseReason, ServerMessage, Welcome};
-use ironfield_protocol::turn::{Turn, TurnWriter};
+use ironfield_protocol::turn::{Input, Turn, TurnWriter};
 use ironfield_protocol::{EdgeAddress, Link, MatchId, MatchSpec, NodeId, Seat, Time, frame};
 use mio::{Events, Poll, Token};
 use std::io::{Read, Write};
@@ -279,33 +279,35 @@ fn a_busy_edge_that_has_begun_to_answer_over_tls_is_not_raced() {
     }
 }
 
+/// The edge's last bytes are more than the sockets hold, so its hang-up arrives only if they are read.
 #[test]
 fn a_slow_game_loses_no_turn_that_came_before_a_hang_up() {
-    let mut pair = Pair::with(Some(Seat(0)), None);
-    let (mut link, mut number) = (Link::genesis(&MatchSpec::default()), 0);
-    let mut send_turn = |pair: &mut Pair| {
+    const TURNS: u32 = 20_000;
+    let (mut link, mut wire) = (Link::genesis(&MatchSpec::default()), Vec::new());
+    for number in 0..TURNS {
         let mut turn = Vec::new();
-        TurnWriter::new(&mut turn, number).finish(link);
-        (link, number) = (Turn::parse(&turn).unwrap().link(), number + 1);
-        pair.say(ServerMessage::Turn(&turn));
-        number
-    };
-    pair.edge.set_nodelay(true).unwrap();
-    while pair.session.wants_bytes() {
-        let sent = send_turn(&mut pair);
-        while pair.session.received_turns() < sent {
-            pair.take_events();
-        }
+        let mut writer = TurnWriter::new(&mut turn, number);
+        writer.input(Input { seat: Seat(1), seq: number, payload: &[0; 1000] });
+        writer.finish(link);
+        link = Turn::parse(&turn).unwrap().link();
+        frame::put(&mut wire, &ServerMessage::Turn(&turn));
     }
-    let sent = send_turn(&mut pair);
-    pair.edge.shutdown(std::net::Shutdown::Write).unwrap();
-    let mut has_hung_up = false;
-    while !has_hung_up {
-        for event in &pair.await_events() {
-            has_hung_up |= event.is_read_closed();
-            pair.sockets.on_event(event);
+    for seat in [Some(Seat(0)), None] {
+        let mut pair = Pair::with(seat, None);
+        let (mut edge, wire) = (pair.edge.try_clone().unwrap(), wire.clone());
+        std::thread::spawn(move || {
+            edge.write_all(&wire).and_then(|()| edge.shutdown(std::net::Shutdown::Write))
+        });
+        while pair.session.edge().is_some() {
+            if pair.sockets.deadline(&pair.session) > Time::ZERO {
+                let events = pair.await_events();
+                assert!(!events.is_empty(), "it has stayed with an edge that has hung up");
+                events.iter().for_each(|event| pair.sockets.on_event(event));
+            }
+            let before = pair.session.received_turns();
+            pair.drive_at(0);
+            assert!(pair.session.received_turns() - before < 1000, "one call held up the game");
         }
+        assert_eq!(pair.session.received_turns(), TURNS);
     }
-    pair.drive_at(0);
-    assert_eq!((pair.session.received_turns(), pair.session.edge()), (sent, None));
 }

@@ -176,7 +176,7 @@ fn a_busy_edge_that_has_begun_to_answer_the_fallback_is_not_given_up() {
 }
 
 #[test]
-fn a_slow_game_with_unread_bytes_notices_that_its_edge_has_hung_up() {
+fn a_slow_game_notices_that_its_edge_has_hung_up() {
     let mut rig = Rig::new();
     rig.play(5);
     rig.sends_turns = false;
@@ -188,7 +188,7 @@ fn a_slow_game_with_unread_bytes_notices_that_its_edge_has_hung_up() {
         rig.say(handle, &ServerMessage::Turn(&turn));
     }
     rig.play(20);
-    assert!(!rig.session.wants_bytes());
+    assert!(rig.session.stats().turns_waiting > 5000);
     let welcomes = rig.welcomed.len();
     rig.server.abort(rig.now, handle);
     rig.play(20);

@@ -256,16 +256,12 @@ impl Session {
         self.standby.close_all(&mut self.out);
     }
 
-    /// Whether to read from the network. While the game is far behind, turns wait at the server.
-    /// A connection that has ended should be read to its end all the same.
+    /// Whether to read from the network. An edge is read however far behind the game is, and its turns
+    /// wait in memory: a connection that is not read shows neither silence nor its end.
     pub fn wants_bytes(&self) -> bool {
-        // With no edge, a player would be dropped, and an ended match would not wait.
-        let needs_an_edge = || !self.is_viewer() && self.route.current().is_none();
-        self.can_take_bytes() && (!self.playback.is_full() || needs_an_edge())
-    }
-
-    pub(crate) fn can_take_bytes(&self) -> bool {
-        !self.held && !self.playback.is_overfull()
+        let is_full =
+            if self.is_viewer() { self.playback.is_full() } else { self.playback.is_overfull() };
+        !self.held && !is_full
     }
 
     /// Says that bytes have come over UDP. That mends its own losses, so a stall there is no reason

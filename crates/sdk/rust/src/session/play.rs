@@ -45,9 +45,6 @@ impl Session {
                 self.out.notify(Notice::Ended);
             }
         }
-        if self.playback.is_full() {
-            self.route.reset_silence_timer(now);
-        }
         self.playback.next(now, self.spec.as_ref()?, self.seat)
     }
 

@@ -25,6 +25,9 @@ use stream::Stream;
 /// chunks. An edge that is this far behind has stopped reading.
 const UNSENT_BYTES_MAX: usize = 1 << 20;
 
+/// One `drive` stops reading a socket after this many bytes, so that a long catch-up holds up no frame.
+const READ_AT_ONCE_MAX: usize = 512 << 10;
+
 /// How often to look whether a name has been resolved.
 const RESOLVER_POLL: Duration = Duration::from_millis(5);
 
@@ -44,8 +47,6 @@ struct Socket {
     is_tls_only: bool,
     /// Whether there has been an event since the socket last had nothing to read.
     awake: bool,
-    /// Whether an event has told of a hang-up or an error.
-    is_ending: bool,
     /// When the stream next needs attention. Until then it is left alone, so that an idle standby
     /// costs a turn nothing.
     due: Time,
@@ -242,7 +243,6 @@ impl Sockets {
             has_stalled: false,
             is_tls_only: self.context.udp.is_shunned(now),
             awake: false,
-            is_ending: false,
             due: now,
             unsent: Vec::new(),
         });
@@ -253,7 +253,6 @@ impl Sockets {
 impl Socket {
     fn wake(&mut self, ending: bool) {
         self.awake = true;
-        self.is_ending |= ending;
         if let Some(stream) = &mut self.stream {
             stream.wake(ending);
         }
@@ -297,13 +296,12 @@ impl Socket {
     ) -> io::Result<()> {
         let Some(stream) = &mut self.stream else { return Ok(()) };
         let was_answered = stream.is_answered();
-        // Its end comes after its last bytes, and must be noticed however far behind the game is.
-        let is_ending = self.is_ending || stream.has_ended();
-        let is_wanted = if is_ending { Session::can_take_bytes } else { Session::wants_bytes };
-        while self.awake && self.connected && is_wanted(session) {
+        let mut taken = 0;
+        while self.awake && self.connected && session.wants_bytes() && taken < READ_AT_ONCE_MAX {
             match stream.read(buffer) {
                 Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "the edge hung up")),
                 Ok(len) => {
+                    taken += len;
                     if stream.is_udp() {
                         self.mute_since = None;
                         context.udp.heard(now);

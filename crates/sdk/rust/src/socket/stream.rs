@@ -22,11 +22,6 @@ pub(super) trait Stream: Read + Write + Send {
         false
     }
 
-    /// Whether the connection is over, though no poll event says so. Bytes may still be unread.
-    fn has_ended(&self) -> bool {
-        false
-    }
-
     /// Whether the edge says that it is congested.
     fn is_congested(&self) -> bool {
         false

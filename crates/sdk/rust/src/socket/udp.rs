@@ -124,10 +124,6 @@ impl Stream for Udp {
         self.client.is_connected()
     }
 
-    fn has_ended(&self) -> bool {
-        self.refused || self.client.closed().is_some()
-    }
-
     fn is_congested(&self) -> bool {
         self.client.is_congested()
     }

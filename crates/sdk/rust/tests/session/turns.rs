@@ -101,13 +101,9 @@ fn a_replay_reports_and_vouches_only_for_its_end() {
 }
 
 #[test]
-fn a_slow_game_stops_reading_keeps_its_edge_and_still_reports() {
-    let mut rig = Rig::playing(0);
-    rig.playing = false;
-    while rig.session.wants_bytes() {
-        rig.turn(0, &[(0, &[0; 1000])], &[]);
-    }
-    rig.wait(3000);
+fn a_slow_game_keeps_its_edge_and_still_reports() {
+    let mut rig = far_behind(Some(SEAT));
+    rig.live(0, 30);
     rig.playing = true;
     rig.settle();
     rig.live(0, 10);
@@ -141,11 +137,12 @@ fn a_client_stops_when_it_is_told_that_its_next_turn_is_lost() {
     assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::TurnsLost)));
 }
 
-/// A player whose game has so many turns to play that its session has stopped reading.
-fn far_behind() -> Rig {
-    let mut rig = Rig::playing(0);
+/// A client whose game has a MiB of turns to play.
+fn far_behind(seat: Option<ironfield_protocol::Seat>) -> Rig {
+    let mut rig = Rig::new(seat);
+    rig.welcome(0);
     rig.playing = false;
-    while rig.session.wants_bytes() {
+    for _ in 0..1024 {
         rig.turn(0, &[(0, &[0; 1000])], &[]);
     }
     rig
@@ -153,20 +150,19 @@ fn far_behind() -> Rig {
 
 #[test]
 fn a_slow_game_that_loses_its_edge_takes_its_seat_at_another() {
-    let mut rig = far_behind();
+    let mut rig = far_behind(Some(SEAT));
     rig.hang_up(0);
     assert!(rig.conns.len() == 2 && rig.session.wants_bytes());
     rig.welcome(1);
-    assert!(!rig.session.wants_bytes());
     let seq = rig.send(b"go");
     assert_eq!(rig.conns[1].input_seqs(), [seq]);
 }
 
-/// A known issue. Over UDP the transport notices, but a stream says nothing until it is read.
 #[test]
-#[should_panic(expected = "it has stayed with a dead edge")]
 fn a_slow_game_replaces_an_edge_that_has_gone_silent() {
-    let mut rig = far_behind();
-    rig.wait(30_000);
-    assert!(rig.conns.len() > 1, "it has stayed with a dead edge");
+    for seat in [Some(SEAT), None] {
+        let mut rig = far_behind(seat);
+        rig.wait(1000);
+        assert!(rig.conns.len() > 1, "it has stayed with a dead edge");
+    }
 }
