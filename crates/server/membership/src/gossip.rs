@@ -107,7 +107,7 @@ impl Membership {
             for peer in self.gossip_targets() {
                 let is_due = sent.get(&peer.id).is_none_or(|(at, said)| {
                     let needs_load = peer.peer_address.is_some() && said.load != gossip.load;
-                    let is_soon = needs_load || self.liveness().suspects(&peer);
+                    let is_soon = needs_load || self.liveness().cannot_call(&peer);
                     let interval = if is_soon { SHORT_INTERVAL } else { INTERVAL };
                     at.elapsed() > interval || gossip.is_urgent_after(said)
                 });

@@ -6,7 +6,7 @@
 use crate::{Load, lock};
 use ironfield_protocol::{NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -45,6 +45,8 @@ pub struct Member {
 pub struct Liveness {
     /// The key is an API's URL, because nodes of other cells are known only by that.
     failed_at: Mutex<HashMap<String, Instant>>,
+    /// Those that are no longer suspected because they have called, but have answered no call since one failed.
+    one_way: Mutex<HashSet<String>>,
     /// When each last answered that it could not do what was asked, as a host does that is cut off from its cell.
     fell_short_at: Mutex<HashMap<String, Instant>>,
     /// When each last answered, and its quickest answer since the path became warm.
@@ -70,6 +72,7 @@ impl Liveness {
         let mut failed_at = lock(&self.failed_at);
         if answered {
             failed_at.remove(url);
+            lock(&self.one_way).remove(url);
         } else {
             failed_at.retain(|_, at| at.elapsed() < TRIED_LAST_FOR);
             failed_at.insert(url.into(), Instant::now());
@@ -123,6 +126,11 @@ impl Liveness {
         node.api.as_deref().is_none_or(|url| self.suspects_url(url))
     }
 
+    /// Whether this node's latest call to `node` failed, even if `node` has since called this one.
+    pub fn cannot_call(&self, node: &NodeInfo) -> bool {
+        self.suspects(node) || node.api.iter().any(|url| lock(&self.one_way).contains(url))
+    }
+
     /// What `node` last said, except that a suspected node is not serving.
     pub(crate) fn status(&self, node: &NodeInfo) -> Status {
         let said = lock(&self.statuses).get(&node.id).map(|heard| heard.status).unwrap_or_default();
@@ -158,7 +166,9 @@ impl Liveness {
         (heard.status, heard.load) = (status, load.map(Arc::new));
         heard.gossip_at = Some(Instant::now());
         drop(statuses);
-        self.on_call(from.api.as_deref().unwrap_or_default(), true);
+        let mut failed_at = lock(&self.failed_at);
+        let cleared = from.api.as_ref().and_then(|url| failed_at.remove_entry(url));
+        lock(&self.one_way).extend(cleared.map(|(url, _)| url));
     }
 
     /// Records that `from` has reached this node at its advertised address.
@@ -215,6 +225,17 @@ mod tests {
         let mut urls = ["a", "b", "c", "d"].map(String::from);
         liveness.put_failed_last(&mut urls);
         assert_eq!(urls, ["c", "d", "b", "a"]);
+    }
+
+    #[test]
+    fn a_peers_gossip_does_not_show_that_it_can_be_called() {
+        let peer = NodeInfo { id: NodeId(2), api: Some("b".into()), ..NodeInfo::default() };
+        let liveness = Liveness::default();
+        liveness.on_call("b", false);
+        liveness.on_gossip(&peer, Status::default(), None);
+        assert!(liveness.cannot_call(&peer) && !liveness.suspects(&peer));
+        liveness.on_call("b", true);
+        assert!(!liveness.cannot_call(&peer));
     }
 
     #[test]

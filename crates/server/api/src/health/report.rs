@@ -115,7 +115,7 @@ impl Rpc for GetReport {
         let cause = view.registry_error.as_ref().map(|it| format!(" ({it})")).unwrap_or_default();
         let missed = node.missed_cells.lock().unwrap().clone().into_iter();
         let mut unanswering = node.own_hosts();
-        unanswering.retain(|it| !node.is_me(it) && node.membership.liveness().suspects(it));
+        unanswering.retain(|it| !node.is_me(it) && node.membership.liveness().cannot_call(it));
         Ok(NodeReport {
             unanswering_apis: unanswering.iter().map(|it| it.id).collect(),
             unrecorded_cells: missed

@@ -4,7 +4,7 @@ use crate::lab::{Lab, text, until};
 use crate::player::play_over;
 use ironfield_client::{Options, Transport};
 use ironfield_protocol::NodeId;
-use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::api::{Cluster, MatchStatus};
 use serde_json::json;
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -228,4 +228,25 @@ fn hosts_that_restart_while_the_name_server_is_down_find_each_other() {
     lab.preload("no_names");
     (1..=3).for_each(|id| lab.start(id));
     lab.await_members(1, 3);
+}
+
+/// Host 3 calls the others, and they cannot call it. Its gossip must not hide that.
+#[test]
+fn health_never_misses_an_api_that_only_calls_out() {
+    let mut lab = Lab::new(false).with_cell("");
+    let nowhere = lab.ports.claim().unwrap();
+    lab.kill(3);
+    lab.server(3).arguments.push(format!("--advertise-api={nowhere}"));
+    lab.start(3);
+    let words = "Host 1 cannot call the API of host(s) 3";
+    lab.await_problem(3, words);
+    let mut first_uptime_s = None;
+    until("it has gossiped three more times", || {
+        let cell: Cluster = lab.api(3).try_get("/v1/cluster")?;
+        let node = |id| cell.nodes.iter().find(|it| it.info.id == NodeId(id) && it.uptime_s > 0);
+        let uptime_s = node(1).and(node(3))?.uptime_s;
+        let is_named = |it: &String| it.starts_with("Host 1 cannot call") && it.contains('3');
+        assert!(cell.problems.iter().any(is_named), "the cut was missed: {:?}", cell.problems);
+        (uptime_s > *first_uptime_s.get_or_insert(uptime_s) + 15).then_some(())
+    });
 }
