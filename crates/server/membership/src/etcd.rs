@@ -181,7 +181,7 @@ impl Etcd {
 }
 
 /// A key, the revision at which it was last written, and its new value.
-type Write = (String, u64, Vec<u8>);
+pub(crate) type Write = (String, u64, Vec<u8>);
 
 fn transaction(writes: &[Write]) -> Txn {
     if writes.len() <= OPERATIONS_MAX {

@@ -3,6 +3,7 @@
 //! ```text
 //! /ironfield/nodes/<cell>/<node>   a member's Entry, which only that cell watches
 //! /ironfield/cells/<cell>          a CellRecord, written once the cell is founded (see `listing`)
+//! /ironfield/cells/roster          the cells of the last write-back that took several requests
 //! ```
 //!
 //! etcd may come back empty or from an old backup, so a key that it lacks means nothing, and hosts
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const CELLS: &str = "/ironfield/cells/";
+const ROSTER: &str = "/ironfield/cells/roster";
 
 const RETRY_MIN: Duration = Duration::from_millis(250);
 const RETRY_MAX: Duration = Duration::from_secs(2);
@@ -252,12 +254,7 @@ impl Registry {
         published: &mut Published,
         records: Vec<CellRecord>,
     ) -> Result<bool> {
-        let signed = records.iter().map(|record| {
-            let cell = record.identity.cell;
-            let json = published.secrets.sign(&cell_key(cell), record)?;
-            Ok((cell_key(cell), published.revision(cell), json))
-        });
-        let writes = signed.collect::<Result<_>>()?;
+        let writes = published.writes(&self.membership.view(), &records)?;
         if !etcd.compare_and_put(writes).await? {
             return Ok(false);
         }

@@ -1,25 +1,28 @@
 //! What etcd holds, as far as this node has read, and what this node should write to it.
 
-use super::{cell_key, node_key};
-use crate::etcd::{Change, WRITES_MAX};
+use super::{CELLS, ROSTER, cell_key, node_key};
+use crate::etcd::{Change, WRITES_MAX, Write};
 use crate::signed::{Genuine, Secrets};
 use crate::{CellRecord, Entry, Membership, View};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use ironfield_protocol::format::Stamped;
 use ironfield_protocol::{CellId, Identity, NodeId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
 /// By default etcd takes 1.5 MiB in a request.
 const BYTES_AT_ONCE: usize = 5 << 18;
 /// More than a record's key takes in a request, twice over and with its framing.
 const KEY_BYTES: usize = 100;
+const ROSTER_BYTES_PER_CELL: usize = "65535,".len();
 
 /// This cell's entries and every cell's record, as read with `secrets`.
 pub(super) struct Published {
     pub secrets: Secrets,
     entries: BTreeMap<NodeId, Genuine<Entry>>,
     cells: BTreeMap<CellId, Stored>,
+    /// The cells that a write-back has announced, and the revision of that key.
+    roster: (Vec<CellId>, u64),
     /// How many values have been read that no accepted secret had signed.
     pub ignored: u64,
 }
@@ -38,7 +41,8 @@ fn number<T: FromStr + ToString>(name: &str) -> Option<T> {
 
 impl Published {
     pub fn new(secrets: Secrets) -> Published {
-        Published { secrets, entries: BTreeMap::new(), cells: BTreeMap::new(), ignored: 0 }
+        let (entries, cells, roster) = Default::default();
+Published { secrets, entries, cells, roster, ignored: 0 }
     }
 
     pub fn take_nodes(&mut self, membership: &Membership, changes: Vec<Change>) -> Result<()> {
@@ -62,8 +66,17 @@ impl Published {
         Ok(())
     }
 
+    /// Gives the view all of these records at once, or none while a write-back has left out a cell that it does
+    /// not know. Whoever knows a cell must know all that were listed before it.
     pub fn take_cells(&mut self, membership: &Membership, changes: Vec<Change>) -> Result<()> {
+        let mut records = Vec::new();
         for Change { name, value, revision } in changes {
+            if ROSTER.strip_prefix(CELLS) == Some(&name) {
+                let revision = if value.is_some() { revision } else { 0 };
+                let cells = self.secrets.open(ROSTER, &value.unwrap_or_default())?;
+                self.roster = (cells.map(|it| it.record).unwrap_or_default(), revision);
+                continue;
+            }
             let Some(cell) = number(&name) else { continue };
             self.cells.remove(&cell);
             let Some(json) = value else { continue };
@@ -71,14 +84,41 @@ impl Published {
             let genuine =
                 genuine.with_context(|| format!("cannot read the record of cell {cell}"))?;
             match &genuine {
-                Some(it) => membership.update(|view| view.merge_record(it.record.clone())),
+                Some(it) => records.push(it.record.clone()),
                 None => self.ignored += 1,
             }
             let claim = serde_json::from_slice::<Stamped<CellRecord>>(&json).ok();
             let claim = claim.map(|it| it.value.identity);
             self.cells.insert(cell, Stored { revision, genuine, claim });
         }
+        let view = membership.view();
+        let is_unknown = |&&cell: &&CellId| self.record(cell).is_none() && view.record(cell).is_none();
+        if let Some(cell) = self.roster.0.iter().find(is_unknown) {
+            bail!(
+                "etcd is being written back, and still lacks cell {cell}. If no host that knows that cell \
+                 will run again, run `etcdctl del {ROSTER}`"
+            );
+        }
+        drop(view);
+        membership.update(|view| view.merge_records(records));
         Ok(())
+    }
+
+    /// The writes that store `records`. If etcd will still lack a known cell, a roster of them all goes first.
+    pub fn writes(&self, view: &View, records: &[CellRecord]) -> Result<Vec<Write>> {
+        let written = BTreeSet::from_iter(records.iter().map(|it| it.identity.cell));
+        let is_left_out = |cell| self.record(cell).is_none() && !written.contains(&cell);
+        let mut writes = Vec::new();
+        if view.records.keys().copied().any(is_left_out) {
+            let json = self.secrets.sign(ROSTER, &Vec::from_iter(view.records.keys()))?;
+            writes.push((ROSTER.into(), self.roster.1, json));
+        }
+        for record in records {
+            let cell = record.identity.cell;
+            let json = self.secrets.sign(&cell_key(cell), record)?;
+            writes.push((cell_key(cell), self.revision(cell), json));
+        }
+        Ok(writes)
     }
 
     pub fn note_written(&mut self, record: Entry) {
@@ -154,13 +194,13 @@ impl Published {
         let mut due = Vec::from_iter(view.records.values().filter(is_due));
         due.retain(|it| own.is_none() || it.identity.cell != view.me().info.cell);
         fastrand::shuffle(&mut due);
-        let mut bytes = 0;
+        let mut bytes = ROSTER_BYTES_PER_CELL * view.records.len();
         let fits = |record: &CellRecord| {
             let signed = self.secrets.sign(&cell_key(record.identity.cell), record);
             bytes += KEY_BYTES + signed.map_or(0, |json| json.len());
             bytes <= BYTES_AT_ONCE
         };
-        own.into_iter().chain(due.into_iter().cloned()).take(WRITES_MAX).take_while(fits).collect()
+        own.into_iter().chain(due.into_iter().cloned()).take(WRITES_MAX - 1).take_while(fits).collect()
     }
 }
 
@@ -198,6 +238,32 @@ mod tests {
         }
         read(&membership, &record(7, 2, 6), 1);
         assert_eq!(membership.view().record(CellId(7)), Some(&known));
+    }
+
+    /// A new cell that knew only some of them could take itself for the home of another's keys.
+    #[test]
+    fn a_write_back_of_several_requests_shows_a_new_cell_all_cells_or_none() {
+        let secrets = || Secrets(vec![[1; 32]]);
+        let [old, new] = [(); 2].map(|()| Membership::new(NodeInfo::default()));
+        old.update(|view| view.merge_records((1..=9000).map(|it| record(it, 1, 1)).collect()));
+        let (mut writer, mut etcd) = (Published::new(secrets()), BTreeMap::new());
+        let mut known = Vec::new();
+        while let due @ [_, ..] = &writer.missing_records(&old.view())[..] {
+            let writes = writer.writes(&old.view(), due).unwrap();
+            etcd.extend(writes.into_iter().map(|(key, _, value)| (key, value)));
+            let read = || {
+                Vec::from_iter(etcd.iter().map(|(key, value)| Change {
+                    name: key[CELLS.len()..].into(),
+                    value: Some(value.clone()),
+                    revision: 1,
+                }))
+            };
+            writer.take_cells(&old, read()).unwrap();
+            _ = Published::new(secrets()).take_cells(&new, read());
+            known.push(new.view().records.len());
+        }
+        known.dedup();
+        assert_eq!(known, [0, 9000]);
     }
 
     #[test]

@@ -228,8 +228,8 @@ fn an_emptied_etcd_gets_all_its_cells_back_at_once() {
     assert_eq!(first, second);
 }
 
-#[test]
-fn an_emptied_etcd_gets_a_thousand_cells_back_at_once() {
+/// Has a host that knows `count` cells write them back to an empty etcd, and returns the keys once it has `keys`.
+fn write_back(count: u16, keys: usize) -> Vec<Value> {
     let (mut lab, etcd, ports) = league(&[""]);
     await_saved_contact(&lab, 11, 11);
     (11..=13).for_each(|id| lab.kill(id));
@@ -237,7 +237,7 @@ fn an_emptied_etcd_gets_a_thousand_cells_back_at_once() {
     let file = std::fs::read_to_string(lab.path("data-11/registry")).unwrap();
     let mut saved: Value = serde_json::from_str(file.split_once('\n').unwrap().1).unwrap();
     let cells = saved["value"]["cells"].as_array_mut().unwrap();
-    for cell in 2..=1000 {
+    for cell in 2..=count {
         let mut record = cells[0].clone();
         (record["identity"]["cell"], record["retired"]) = (cell.into(), true.into());
         cells.push(record);
@@ -248,10 +248,24 @@ fn an_emptied_etcd_gets_a_thousand_cells_back_at_once() {
     let _etcd = start_etcd(&lab, "etcd-anew", ports);
     lab.start(11);
     let range = json!({ "range_end": BASE64.encode("/ironfield/cells0"), "keys_only": true });
-    let records = until("they are back", || {
+    until("they are back", || {
         let found = Intruder(ports[0]).call("range", b"cells/", range.clone())?;
-        found["kvs"].as_array().filter(|it| it.len() == 1000).cloned()
-    });
+        found["kvs"].as_array().filter(|it| it.len() == keys).cloned()
+    })
+}
+
+#[test]
+fn a_write_back_of_several_requests_begins_with_a_roster() {
+    let revision = |it: &Value| it["create_revision"].as_str().unwrap().parse::<u64>().unwrap();
+    let keys = write_back(5000, 5001);
+    let (roster, records) = keys.split_last().unwrap();
+    assert_eq!(roster["key"], BASE64.encode("/ironfield/cells/roster"));
+    assert_eq!(records.iter().map(revision).min(), Some(revision(roster)));
+}
+
+#[test]
+fn an_emptied_etcd_gets_a_thousand_cells_back_at_once() {
+    let records = write_back(1000, 1000);
     assert!(records.iter().all(|it| it["create_revision"] == records[0]["create_revision"]));
 }
 
