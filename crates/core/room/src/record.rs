@@ -69,6 +69,8 @@ pub(crate) enum Note {
     NewGame(Needs<3>, Seat, TurnNumber),
     /// The seat's player is no no-show before this turn.
     Due(Needs<3>, Seat, TurnNumber),
+    /// A game that has lost this seat may still be playing.
+    TwoGames(Needs<3>, Seat),
 }
 
 /// A fact about a match's result, or about what its officials have done.

@@ -52,6 +52,9 @@ pub(crate) struct Seating {
     /// Whether `start_due` holds however the match ends. An order of an earlier format did not say so.
     #[serde(default, with = "Since::<3>")]
     pub is_start_due_firm: bool,
+    /// One more than the number of turns when each seat last showed signs of two games.
+    #[serde(default, with = "Since::<3>")]
+    pub two_games: BTreeMap<Seat, TurnNumber>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

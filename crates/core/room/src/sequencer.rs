@@ -104,6 +104,8 @@ pub struct Sequencer {
     detector: DivergenceDetector,
     /// The latest login of each seat, even while the cell's format cannot save it.
     logins: BTreeMap<Seat, InputSeq>,
+    /// Like `Seating::two_games`, in any format.
+    two_games: BTreeMap<Seat, TurnNumber>,
     /// How many reports and vouches each seat's present connection has sent.
     reports_received: PerSeat<u64>,
     /// The seats that have sent one since their last receipt.
@@ -136,6 +138,7 @@ impl Sequencer {
             lifecycle: Lifecycle::new(&spec, &room.state, now),
             detector: DivergenceDetector::new(room),
             logins: room.state.logins.clone(),
+            two_games: room.state.seating.two_games.clone(),
             reports_received: PerSeat::default(),
             owed_receipts: SeatSet::EMPTY,
             told_of_departure: SeatSet::EMPTY,
@@ -230,7 +233,8 @@ impl Sequencer {
                 self.inputs.offer(seat, seq, payload, state);
             }
             Action::Report { turn, hash } if !state.came_after(seat, turn) => {
-                self.detector.receive(seat, turn, hash, state.turns)
+                self.detector.receive(seat, turn, hash, state.turns);
+                self.note_report_by_standby(seat, turn);
             }
             _ => {}
         }

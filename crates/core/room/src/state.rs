@@ -208,6 +208,7 @@ impl MatchState {
                 let outvoted = &mut self.postmortems.get_or_insert_default().outvoted;
                 *outvoted = *outvoted | seats;
             }
+            Note::TwoGames(_, seat) => _ = self.seating.two_games.insert(seat, self.turns + 1),
             Note::NewGame(_, seat, from) => _ = self.seating.new_games.insert(seat, from),
             Note::Due(_, seat, turn) => self.seating.set_due(seat, turn),
             Note::FirstSeq(seat, seq) => self.first_seq[seat] = Some(seq),

@@ -6,20 +6,53 @@
 use super::Sequencer;
 use crate::record::Note;
 use ironfield_protocol::api::Phase;
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::{InputSeq, Seat, TurnNumber};
 
-/// A game that has lost its seat unawares finds that out within this time of its last report, since its edge is silent.
+/// A game that has lost its seat unawares finds that out within this time, since its edge is silent.
 const UNAWARE_S: TurnNumber = 15;
+
+/// The login of a seat's first connection.
+const FIRST_LOGIN: InputSeq = 1;
 
 impl Sequencer {
     /// Whether the seat's last game may still be playing through its standby, which names no login.
     pub(super) fn may_have_two_games(&self, seat: Seat) -> bool {
+        // Before format 3, a new leader cannot tell when the seat's game came.
+        let may_have_just_come = Needs::<3>::met_by_scope().is_none()
+            && self.logins.get(&seat) > Some(&FIRST_LOGIN)
+            && self.is_recent(self.first_turn);
+        may_have_just_come || self.had_two_games_at(seat).is_some_and(|turn| self.is_recent(turn))
+    }
+
+    /// An older SDK notices no silence while its game is far behind, and its standby's reports show that.
+    pub(super) fn note_report_by_standby(&mut self, seat: Seat, turn: TurnNumber) {
+        if self.had_two_games_at(seat).is_some() && !self.is_recent(turn) {
+            self.note_two_games(seat);
+        }
+    }
+
+    fn is_recent(&self, turn: TurnNumber) -> bool {
         let unaware = UNAWARE_S * TurnNumber::from(self.spec.turn_hz);
+        self.record.state.turns < turn.saturating_add(unaware)
+    }
+
+    fn had_two_games_at(&self, seat: Seat) -> Option<TurnNumber> {
+        let at = self.two_games.get(&seat).copied();
+        at.filter(|&at| at > self.passes_revoked_at(seat))
+    }
+
+    fn passes_revoked_at(&self, seat: Seat) -> TurnNumber {
         let state = &self.record.state;
-        let revoked_at = state.results.reissued_at.get(&seat).copied().unwrap_or(0);
-        let revoked_at = revoked_at.max(state.seating.held_from(seat));
-        let from = self.detector.new_games.get(&seat).filter(|&&from| from > revoked_at);
-        from.is_some_and(|from| state.turns < from.saturating_add(unaware))
+        let reissued_at = state.results.reissued_at.get(&seat).copied().unwrap_or(0);
+        reissued_at.max(state.seating.held_from(seat))
+    }
+
+    fn note_two_games(&mut self, seat: Seat) {
+        let at = self.record.state.turns + 1;
+        if self.two_games.insert(seat, at) != Some(at) {
+            self.record.note_since_3(|needs| Note::TwoGames(needs, seat));
+        }
     }
 
     /// Whether a game that was started later than the one with this login has had the seat.
@@ -33,11 +66,16 @@ impl Sequencer {
         if self.is_superseded(seat, login) || Some(login) > state.first_seq[seat] {
             return;
         }
-        let is_new = self.logins.insert(seat, login) != Some(login);
+        let former = self.logins.insert(seat, login);
         if state.logins.get(&seat) != Some(&login) && state.phase != Phase::Ended {
             self.record.note_since_2(|needs| Note::LoggedIn(needs, seat, login));
-            if is_new {
+            if former != Some(login) {
                 self.detector.note_new_game(seat, &mut self.record);
+                // A game of the first release names no login, and is known only by its reports.
+                let reported_below = self.detector.new_games.get(&seat);
+                if former.is_some() || reported_below > Some(&self.passes_revoked_at(seat)) {
+                    self.note_two_games(seat);
+                }
             }
         }
     }

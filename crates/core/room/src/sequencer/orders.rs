@@ -187,6 +187,8 @@ impl Sequencer {
             collections: _,
             // A bad upload counts against the seat until it is assigned.
             uploads: _,
+            // What came before a revocation is passed over.
+            two_games: _,
             // These change below.
             record: _,
             inputs: _,
