@@ -3,6 +3,7 @@
 mod advertise;
 mod args;
 mod settings;
+mod shortage;
 
 pub use args::{HostArgs, NodeArgs};
 
@@ -59,7 +60,7 @@ pub fn run(node: &NodeArgs, host: Option<&ReplicaArgs>) -> Result<ExitCode> {
     // that would have to wait for it.
     ironfield_server_net::Descriptors::shares();
     let runtime = runtime()?;
-    let result = runtime.block_on(serve(node, host));
+    let result = runtime.block_on(serve_or_wait(node, host));
     runtime.shutdown_timeout(Duration::from_secs(1));
     result.map(|()| ExitCode::SUCCESS)
 }
@@ -103,9 +104,31 @@ fn start_log(format: LogFormat) -> WorkerGuard {
     guard
 }
 
-async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
+async fn serve_or_wait(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut stop =
+        async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+    tokio::select! {
+        () = stop() => return Ok(()),
+        () = shortage::pause_if_replacement() => {}
+    }
+    match serve(args, host_args, &mut stop).await {
+        Err(error) if shortage::has_caused(&error) => tokio::select! {
+            biased;
+            () = stop() => {}
+            () = shortage::start_again(&error) => {}
+        },
+        outcome => outcome?,
+    }
+    Ok(())
+}
+
+async fn serve(
+    args: &NodeArgs,
+    host_args: Option<&ReplicaArgs>,
+    mut stop: impl AsyncFnMut(),
+) -> Result<()> {
     tracing::info!(build = crate::BUILD, newest_format = %args.format_max(), "starting");
     let (me, etcd) = (args.describe(host_args)?, args.etcd()?);
     let keys =
@@ -172,8 +195,6 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     lower_priority();
     tracing::info!(id = %args.id, cell = %args.cell, %cluster, api = %args.api, tls, %format_in_use, "started");
 
-    let mut stop =
-        async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
     tokio::select! {
         () = stop() => {}
         why = halt => {

@@ -3,20 +3,39 @@
 use crate::lab::{BINARY, Lab, until};
 use std::process::Command;
 
-#[test]
-#[should_panic(expected = "it did not run until it was told to stop")]
-fn a_host_that_runs_out_of_descriptors_while_it_starts_keeps_running() {
-    let mut lab = Lab::new(false);
+/// Host 1 of three, once it has met the shortage.
+fn short_of_descriptors(lab: &mut Lab, script: &str) {
     (1..=3).for_each(|id| lab.plan(id, "host", ""));
-    // That is enough to handle signals, and too few for the disk and the listeners.
     let mut command = Command::new("sh");
-    command.args(["-c", r#"ulimit -n 14 && exec "$0" "$@""#, BINARY]);
+    command.args(["-c", &format!(r#"{script} && exec "$0" "$@""#), BINARY]);
     command.args(&lab.servers[&1].arguments).args([1, 2, 3].map(|id| lab.as_peer(id)));
-    let mut host = lab.spawn(command, "node-1");
+    lab.server(1).process = Some(lab.spawn(command, "node-1"));
     until("it meets the shortage", || {
         let log = std::fs::read_to_string(lab.path("node-1.log")).ok()?;
         log.contains("Too many open files").then_some(())
     });
+}
+
+#[test]
+fn a_host_starts_by_itself_once_a_shortage_of_descriptors_is_over() {
+    let mut lab = Lab::new(false);
+    lab.preload("no_descriptors");
+    short_of_descriptors(&mut lab, "touch shortage");
+    std::fs::remove_file(lab.path("shortage")).unwrap();
+    for id in [2, 3] {
+        let peers = [1, 2, 3].map(|id| lab.as_peer(id));
+        lab.server(id).arguments.extend(peers);
+        lab.start(id);
+    }
+    lab.await_members(1, 3);
+}
+
+#[test]
+fn a_host_that_runs_out_of_descriptors_while_it_starts_keeps_running() {
+    let mut lab = Lab::new(false);
+    // That is enough to handle signals, and too few for the disk and the listeners.
+    short_of_descriptors(&mut lab, "ulimit -n 14");
+    let host = lab.server(1).process.as_mut().unwrap();
 
     host.signal(libc::SIGTERM);
 
