@@ -158,7 +158,6 @@ fn nginx_does_not_hide_origins_that_hang_nor_let_one_address_fill_their_queues()
 }
 
 #[test]
-#[should_panic(expected = "viewers who share a file were refused")]
 fn nginx_lets_a_crowd_on_one_address_wait_for_one_file() {
     let mut lab = Lab::new(true).with_cell("");
     let (cache, api) = (Nginx::start(&mut lab), lab.api(1));

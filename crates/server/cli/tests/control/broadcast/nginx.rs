@@ -17,6 +17,7 @@ impl Nginx {
         }
         let site = site
             .replace("listen 443", &format!("listen {address}"))
+            .replace("127.0.0.1:7080", &lab.ports.claim().unwrap().to_string())
             .replace("/etc/nginx/watch.crt", "keys/node.pem")
             .replace("/etc/nginx/watch.key", "keys/node.pem")
             .replace("/etc/ironfield/", "")
@@ -24,7 +25,7 @@ impl Nginx {
         let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
         let temporary = temporary.map(|kind| format!("{kind}_temp_path {kind};")).concat();
         let main =
-            "daemon off; master_process off; pid nginx.pid; events { worker_connections 1000; }";
+            "daemon off; master_process off; pid nginx.pid; events { worker_connections 2000; }";
         std::fs::write(lab.path("nginx.conf"), format!("{main} http {{ {temporary}\n{site} }}"))
             .unwrap();
         let mut nginx = tool("nginx");
