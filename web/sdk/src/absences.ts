@@ -4,6 +4,9 @@ import type { MatchResult, Occupant } from "./result.js";
 import type { MatchSpec } from "./spec.js";
 import type { Turn } from "./turn.js";
 
+/** A lagging player whose last input is no older than this when it is replaced was still playing. */
+const PLAYING_WITHIN_S = 3;
+
 /** Who would be a quitter, if the game was never decided. */
 interface Absences {
   /**
@@ -47,15 +50,21 @@ export function findAbsences(
   const replaced = new Map<Occupant, number>();
   let [playing, goneAt, ending] = [new Set<number>(), new Map<number, number>(), 0];
   const droppedAt = new Map<number, number>();
-  /** For each seat, the turn since which it lags and has sent no input, or did so until it was dropped. */
-  const laggingFrom = new Map<number, number>();
+  /** For each seat that lags, or did so until it was dropped, since when it sends no input, and has stopped playing. */
+  const laggingFrom = new Map<number, { quiet: number; stopped: number }>();
   const [played, left, leftBeforeStart] = [new Set<number>(), new Set<number>(), new Set<number>()];
   const isDue = (substitute: Occupant, turn: number): boolean =>
     (substitute.fromTurn ?? 0) + spec.startTimeoutS * spec.turnHz <= turn;
   /** If the seat was already empty when `player` took it as a substitute, the one who left it so. */
-  const absenteeOf = (seat: number, player: Occupant): Occupant | undefined => {
+  const absenteeOf = (
+    seat: number,
+    player: Occupant,
+    sign: "quiet" | "stopped",
+  ): Occupant | undefined => {
     const all = result.seats[seat]!.occupants;
-    const gone = goneAt.has(seat) ? (laggingFrom.get(seat) ?? goneAt.get(seat)) : undefined;
+    const gone = goneAt.has(seat)
+      ? Math.min(laggingFrom.get(seat)?.[sign] ?? Infinity, goneAt.get(seat)!)
+      : undefined;
     let absentee: Occupant | undefined;
     for (let at = all.indexOf(player) - 1; all[at]?.exit === "substituted"; at--) {
       const isNoShow = all[at]!.noShow && !played.has(seat);
@@ -64,7 +73,13 @@ export function findAbsences(
     return absentee;
   };
   for (const { number, items } of turns) {
-    for (const item of items) if (item.kind === "input") laggingFrom.delete(item.seat);
+    for (const item of items) {
+      if (item.kind !== "input" || !laggingFrom.has(item.seat)) continue;
+      laggingFrom.set(item.seat, {
+        quiet: number,
+        stopped: number + PLAYING_WITHIN_S * spec.turnHz,
+      });
+    }
     for (const item of items) {
       if (item.kind === "started") {
         for (const [seat, gone] of goneAt) {
@@ -77,7 +92,8 @@ export function findAbsences(
         laggingFrom.clear();
       } else if (item.kind === "lagging") {
         for (const seat of playing) if (!item.seats.includes(seat)) laggingFrom.delete(seat);
-        for (const seat of item.seats) if (!laggingFrom.has(seat)) laggingFrom.set(seat, number);
+        for (const seat of item.seats)
+          if (!laggingFrom.has(seat)) laggingFrom.set(seat, { quiet: number, stopped: number });
       } else if (item.kind === "ending") ending = number;
       else if (item.kind === "joined") {
         playing.add(item.seat);
@@ -89,11 +105,10 @@ export function findAbsences(
           formerOccupant(result, item.seat, number - 1),
           goneAt.get(item.seat),
         ];
-        const absentee = former && absenteeOf(item.seat, former);
-        if (former && absentee) {
-          unrelieved.add(absentee);
-          if (!isDue(former, number)) excused.add(former);
-        }
+        const absentee = former && absenteeOf(item.seat, former, "stopped");
+        if (absentee) unrelieved.add(absentee);
+        if (former && absenteeOf(item.seat, former, "quiet") && !isDue(former, number))
+          excused.add(former);
         for (const player of [absentee, former]) {
           if (player && gone !== undefined) replaced.set(player, gone);
         }
@@ -117,9 +132,10 @@ export function findAbsences(
   goneAt = new Map([...goneAt].filter(hasQuit));
   for (const [seat, { player, occupants = [] }] of result.seats.entries()) {
     const occupant = occupants.at(-1);
-    const absentee = occupant && absenteeOf(seat, occupant);
+    const absentee = occupant && absenteeOf(seat, occupant, "stopped");
     if (absentee) unrelieved.add(absentee);
-    if (goneAt.has(seat) && (!absentee || isDue(occupant, ending))) quitters.add(seat);
+    const relieved = occupant && absenteeOf(seat, occupant, "quiet");
+    if (goneAt.has(seat) && (!relieved || isDue(occupant, ending))) quitters.add(seat);
     // Only a log that named its players has said whom an official removed.
     if (leftBeforeStart.has(seat) && player != null) quitters.add(seat);
   }

@@ -412,20 +412,27 @@ fn the_substitute_of_a_lagging_player_has_its_time_to_come_though_the_seat_is_dr
 fn a_player_who_lags_but_plays_does_not_forfeit_for_its_substitute() {
     let (seat, seats) = (Seat(1), SeatSet::from_bits(0b10));
     let started = Event::Started { present: SeatSet::all(2) };
-    let events = [started, Event::Lagging { seats }, Event::SnapshotDue, Event::Dropped { seat }];
-    let mut log = replay([], [None; 2]);
-    for (number, event) in (0..).zip(played(8, &events, &[])) {
-        let mut bytes = Vec::new();
-        let mut turn = TurnWriter::new(&mut bytes, number);
-        turn.event(event);
-        if number == 2 {
-            turn.input(Input { seat, seq: 1, payload: b"late" });
+    let rule = |input_at, reissued_at| {
+        let mut events = vec![started.clone(), Event::Lagging { seats }];
+        events.resize(100, Event::SnapshotDue);
+        events.push(Event::Dropped { seat });
+        let mut log = replay([], [None; 2]);
+        for (number, event) in (0..).zip(played(108, &events, &[])) {
+            let mut bytes = Vec::new();
+            let mut turn = TurnWriter::new(&mut bytes, number);
+            turn.event(event);
+            if number == input_at {
+                turn.input(Input { seat, seq: 1, payload: b"late" });
+            }
+            turn.finish(log.link());
+            log.push(&bytes).unwrap();
         }
-        turn.finish(log.link());
-        log.push(&bytes).unwrap();
-    }
-    let log = occupied(log, &[(None, Some(Exit::Substituted)), (Some(3), None)], |_| {});
-    assert_eq!(forfeits(adjudicate(&log, |_: &Idle| None).unwrap()), (vec![], true));
+        let all = [(None, Some(Exit::Substituted)), (Some(reissued_at), None)];
+        forfeits(adjudicate(&occupied(log, &all, |_| {}), |_: &Idle| None).unwrap())
+    };
+    assert_eq!(rule(2, 3), (vec![], false), "its substitute has its time to come");
+    assert_eq!(rule(2, 60), (vec![true], false), "it had stopped playing");
+    assert_eq!(rule(70, 60), (vec![], true), "the substitute came, and went");
 }
 
 #[test]

@@ -9,6 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 /// A player, as its seat and its place among that seat's occupants.
 type Player = (Seat, usize);
 
+/// A lagging player whose last input is no older than this when it is replaced was still playing.
+const PLAYING_WITHIN_S: TurnNumber = 3;
+
 /// Who would be a quitter, if the game was never decided.
 #[derive(Default)]
 pub(super) struct Absences {
@@ -35,11 +38,19 @@ impl Absences {
         let (mut found, mut replaced) = (Absences::default(), Vec::new());
         let (mut playing, mut gone_at, mut ending) = (SeatSet::EMPTY, BTreeMap::new(), 0);
         let [mut played, mut left, mut left_before_start] = [SeatSet::EMPTY; 3];
-        // For each seat, the turn since which it lags and has sent no input, or did so until it was dropped.
-        let mut lagging_from: BTreeMap<Seat, TurnNumber> = BTreeMap::new();
+        // For each seat that lags, or did so until it was dropped, two turns. A substitute that comes after the first
+        // has its time to come. If it comes after the second, its forerunner had also stopped playing.
+        let mut lagging_from: BTreeMap<Seat, [TurnNumber; 2]> = BTreeMap::new();
+        let playing_within = PLAYING_WITHIN_S * TurnNumber::from(spec.turn_hz);
+        let absentees = |player, gone: Option<TurnNumber>, lag: Option<[TurnNumber; 2]>, played| {
+            let since = lag.unwrap_or([TurnNumber::MAX; 2]);
+            since.map(|since| absentee(result, player, gone.map(|it| it.min(since)), played))
+        };
         for turn in replay.turns() {
             let now = turn.number();
-            turn.inputs().for_each(|input| _ = lagging_from.remove(&input.seat));
+            for input in turn.inputs() {
+                lagging_from.entry(input.seat).and_modify(|it| *it = [now, now + playing_within]);
+            }
             for event in turn.events() {
                 if let Event::Left { seat } = event {
                     left.insert(seat);
@@ -48,7 +59,7 @@ impl Absences {
                 match event {
                     Event::Lagging { seats } => {
                         lagging_from.retain(|&it, _| !(playing - seats).contains(it));
-                        seats.iter().for_each(|it| _ = lagging_from.entry(it).or_insert(now));
+                        seats.iter().for_each(|it| _ = lagging_from.entry(it).or_insert([now; 2]));
                     }
                     Event::Started { present } => {
                         gone_at.retain(|_, &mut (gone, _)| !may_be_misled(gone));
@@ -66,10 +77,10 @@ impl Absences {
                     }
                     Event::Assigned { seat, .. } => {
                         let gone = gone_at.remove(&seat).map(|(gone, _)| gone);
-                        let empty_from = gone.and(lagging_from.remove(&seat)).or(gone);
+                        let lag = lagging_from.remove(&seat);
                         if let Some(at) = former_occupant(result, seat, now.saturating_sub(1)) {
-                            let absentee = absentee(result, (seat, at), empty_from, played);
-                            if absentee.is_some() && !is_due(result, (seat, at), grace, now) {
+                            let [relieved, absentee] = absentees((seat, at), gone, lag, played);
+                            if relieved.is_some() && !is_due(result, (seat, at), grace, now) {
                                 found.excused.insert((seat, at));
                             }
                             found.unrelieved.extend(absentee);
@@ -103,10 +114,9 @@ impl Absences {
         for (seat, said) in (0..=u8::MAX).map(Seat).zip(&result.seats) {
             let gone = gone_at.get(&seat).map(|&(gone, _)| gone);
             let player = (seat, said.occupants.len().saturating_sub(1));
-            let empty_from = gone.and(lagging_from.remove(&seat)).or(gone);
-            let absentee = absentee(result, player, empty_from, played);
+            let [relieved, absentee] = absentees(player, gone, lagging_from.remove(&seat), played);
             found.unrelieved.extend(absentee);
-            let is_own = absentee.is_none() || is_due(result, player, grace, ending);
+            let is_own = relieved.is_none() || is_due(result, player, grace, ending);
             // Only a log that named its players has said whom an official removed.
             if gone.is_some() && is_own || left_before_start.contains(seat) && said.player.is_some()
             {
