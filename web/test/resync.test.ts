@@ -108,12 +108,15 @@ test("a reload does not stand still while its snapshot is uploaded", (t) => {
   assert.equal(welcome().heard()[0], hello({ kind: "turn", turn: log.turns.length }));
 });
 
-test("a reload that has thrice found an upload under way waits for it", (t) => {
+test("a reload keeps asking for the upload under way, and waits for it only the tenth time", (t) => {
   const { newest, turn, wait, welcome } = goneWrong(t);
   turn(FLAG, items.snapshotDue);
-  for (const waits of [false, false, false, true]) {
+  let first: unknown;
+  for (let request = 1; request <= 10; request++) {
     for (const edge = newest(); edge === newest();) turn();
-    const asked = welcome();
+    const [asked, waits] = [welcome(), request === 10];
+    const [greeting] = asked.heard();
+    assert.equal(greeting, (first ??= greeting));
     for (let ms = 0; asked === newest() && ms < 5000; ms += 200)
       (wait(200), asked.alive(), wait(0));
     assert.equal(asked === newest(), waits);

@@ -23,8 +23,8 @@ export interface FormerWorld {
 
 /** How long a game stands still for the offer of a snapshot. Its upload goes on without this client. */
 const OFFER_WITHIN_MS = 1000;
-/** After so many such waits it stands still for the upload, since each new snapshot may begin another. */
-const SLOW_OFFERS_MAX = 3;
+/** After so many such waits it stands still for the offer. They span over a minute, so it may be the edge that is slow. */
+const SLOW_OFFERS_MAX = 9;
 
 export class Resync {
   /** How many turns the world had played that was last given up. The seat has had its say about those. */
@@ -40,6 +40,9 @@ export class Resync {
   private askedAt = 0;
   /** How many requests for that snapshot have found an upload under way. */
   private slowOffers = 0;
+  /** The `before` of the last request, if that was given up unanswered. A later one could begin another upload each time. */
+  private unanswered: number | null = null;
+  private askedBefore = 0;
   /** The outvoted world, while that request is open. */
   kept: FormerWorld | null = null;
   /** The final hash that a player has reported of a world since given up. The room keeps the first. */
@@ -96,15 +99,20 @@ export class Resync {
     return playback.played - since > pause + 1 && playback.ending === null;
   }
 
-  /** Keeps the outvoted world while its snapshot is asked for. */
-  keep(former: FormerWorld): void {
+  /** Keeps the outvoted world while its snapshot is asked for, and returns the turn that it must be before. */
+  keep(former: FormerWorld): number {
     [this.kept, this.askedAt] = [former, former.stream.playback.played];
+    // A later snapshot could skip a turn that holds one of our inputs.
+    [this.askedBefore, this.unanswered] = [this.unanswered ?? former.stream.received, null];
+    return this.askedBefore;
   }
 
   /** Notes that the edge has nothing to offer yet, and returns whether the kept world should play on. */
   hasWaitedEnough(now: number): boolean {
     if (!this.kept || now - (this.kept.waitingSince ??= now) < OFFER_WITHIN_MS) return false;
-    return ++this.slowOffers <= SLOW_OFFERS_MAX;
+    if (++this.slowOffers > SLOW_OFFERS_MAX) return false;
+    this.unanswered = this.askedBefore;
+    return true;
   }
 
   /** Gives the outvoted world back if its reload is offered an old snapshot, or none. */
@@ -126,5 +134,6 @@ export class Resync {
   /** Notes that the world which was outvoted has gone. */
   forgetWorld(): void {
     [this.outvotedAt, this.awaited, this.askedAt, this.slowOffers] = [null, null, 0, 0];
+    this.unanswered = null;
   }
 }

@@ -272,9 +272,8 @@ export class Session {
       if (mayReload && resync.plan(desync.turn)) this.notify({ kind: "resyncing" });
     }
     if (this.stage === "receiving" && !this.outbox.isLeaving && resync.isDue(playback, spec)) {
-      resync.keep({ stream: this.stream, caughtUp: this.caughtUp });
-      // A later snapshot could skip a turn that holds one of our inputs.
-      this.switchTo(new Stream({ kind: "snapshot", before: this.stream.received }));
+      const before = resync.keep({ stream: this.stream, caughtUp: this.caughtUp });
+      this.switchTo(new Stream({ kind: "snapshot", before }));
     }
   }
 

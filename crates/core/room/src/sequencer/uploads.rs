@@ -14,7 +14,7 @@ use super::snapshot_requests::{Asker, BRIEF_WAIT, Progress, REASSURE_EVERY, Requ
 use crate::saves::Winner;
 use crate::snapshot_vote::SnapshotVotes;
 use crate::{Room, UploadPolicy, snapshot};
-use ironfield_protocol::client::SnapshotHeader;
+use ironfield_protocol::client::{SnapshotClaim, SnapshotHeader};
 use ironfield_protocol::upstream::StoredSnapshot;
 use ironfield_protocol::{PackedDigest, Seat, SeatSet, Time, TurnNumber};
 use std::collections::{BTreeMap, VecDeque};
@@ -74,6 +74,9 @@ pub(super) struct Uploads {
     checked: Vec<StoredSnapshot>,
     /// The turn of the newest that the host has evicted. To upload it again unasked would only evict another room's.
     evicted_turn: Option<TurnNumber>,
+    /// The newest winner that a seat has uploaded. It is served even once its vote is no longer kept, which may be
+    /// before a slow upload ends.
+    newest_uploaded: Option<SnapshotClaim>,
     /// The uploads in progress, in the order in which they were asked for.
     under_way: Vec<Upload>,
     requests: VecDeque<Request>,
@@ -88,6 +91,8 @@ pub(super) struct Uploads {
 struct Upload {
     seat: Seat,
     header: SnapshotHeader,
+    /// Otherwise it is only the state of one side of a divergence.
+    has_won: bool,
     stage: UploadStage,
     asked_at: Time,
     progress: Progress,
@@ -116,6 +121,7 @@ impl Uploads {
             failed: BTreeMap::new(),
             checked: Vec::new(),
             evicted_turn: None,
+            newest_uploaded: None,
             under_way: Vec::new(),
             requests: VecDeque::new(),
             searches: Vec::new(),
@@ -224,6 +230,9 @@ impl Uploads {
     fn accept(&mut self, winner: Upload, name: PackedDigest) {
         let claim = winner.header.claim;
         self.hold(StoredSnapshot::new(winner.header, name));
+        if winner.has_won && self.newest_uploaded.is_none_or(|it| it.turn < claim.turn) {
+            self.newest_uploaded = Some(claim);
+        }
         self.stallers.remove(winner.seat);
         self.back_off = Duration::ZERO;
         while let Some(loser) = self.take(|u| u.header.claim == claim && u.is_receiving()) {
@@ -359,11 +368,14 @@ impl Uploads {
         let is_kept = |turn: &TurnNumber| room.state.snapshot_votes.get(*turn).is_some();
         self.failed.retain(|turn, _| is_kept(turn));
         self.checked.retain(|it| {
-            is_kept(&it.header.claim.turn) || room.state.saves.is_archived(it.header.claim)
+            is_kept(&it.header.claim.turn)
+                || Some(it.header.claim) == self.newest_uploaded
+                || room.state.saves.is_archived(it.header.claim)
         });
         self.under_way.push(Upload {
             seat,
             header: SnapshotHeader { claim, link, packed_len: 0 },
+            has_won: room.winners(TurnNumber::MAX).any(|it| it.claim == claim),
             stage: UploadStage::Receiving(Vec::new()),
             asked_at: now,
             progress: Progress::new(now),
@@ -439,7 +451,15 @@ impl Uploads {
 
     /// The snapshots that the host holds and may serve, newest first.
     fn held(&self, room: &Room, before: TurnNumber) -> impl Iterator<Item = StoredSnapshot> {
-        room.winners(before).filter_map(|winner| self.stored(&winner))
+        let stands = |it: &SnapshotClaim| {
+            it.turn < before && room.state.snapshot_votes.backing_of(*it).is_some()
+        };
+        let claims =
+            room.winners(before).map(|it| it.claim).chain(self.newest_uploaded.filter(stands));
+        let stored = |claim| self.checked.iter().copied().find(|it| it.header.claim == claim);
+        let mut held = Vec::from_iter(claims.filter_map(stored));
+        held.sort_by_key(|it| std::cmp::Reverse(it.header.claim.turn));
+        held.into_iter()
     }
 
     pub fn stored(&self, Winner { claim, .. }: &Winner) -> Option<StoredSnapshot> {

@@ -82,6 +82,34 @@ fn a_joiner_starts_within_ten_seconds_though_uploads_run_at_a_megabit() {
     assert!(ticks < 100, "the joiner waited for {ticks} ticks");
 }
 
+/// Otherwise an outvoted game would never reload.
+#[test]
+fn a_snapshot_whose_upload_outlasts_its_vote_is_served_until_it_is_withdrawn() {
+    let mut table = Table::playing(MatchSpec { snapshot_every_turns: 30, ..spec(2) });
+    table.can_wait = true;
+    table.run_through(30);
+    vouch(&mut table, 0..2, &LARGE[0]);
+    table.run(10);
+    table.find_snapshot(TurnNumber::MAX);
+    table.run(1);
+    let ((seat, turn), packed_len) = (table.asked[0], LARGE[1].len() as u32);
+    for (bytes, offset) in LARGE[1].chunks(5000).zip((0..).step_by(5000)) {
+        table.act(seat, Action::Upload { turn, packed_len, offset, bytes });
+        table.run(1);
+        if table.room.turns() % 30 == 1 {
+            vouch(&mut table, 0..2, &LARGE[0]);
+        }
+    }
+    for expected in [Some(30), None] {
+        table.found.clear();
+        table.find_snapshot(TurnNumber::MAX);
+        table.run(200);
+        assert_eq!(table.found, [expected]);
+        _ = table.order(Order::Remove(Seat(1), PassGeneration(0)));
+        table.run(1);
+    }
+}
+
 #[test]
 fn a_joiner_gets_a_seats_copy_of_a_snapshot_while_the_archive_is_silent() {
     let mut table = with_snapshot(2, &SMALL[0]);

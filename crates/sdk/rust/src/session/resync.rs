@@ -21,8 +21,8 @@ const RETRY_VOTES_MAX: u32 = 20;
 
 /// How long a game stands still for the offer of that snapshot.
 const OFFER_WITHIN: Duration = Duration::from_secs(1);
-/// After so many such waits it stands still for the upload, since each new snapshot may begin another.
-const SLOW_OFFERS_MAX: u8 = 3;
+/// After so many such waits it stands still for the offer. They span over a minute, so it may be the edge that is slow.
+const SLOW_OFFERS_MAX: u8 = 9;
 
 /// The stream of a world that has been set aside.
 pub(super) struct FormerWorld {
@@ -45,6 +45,8 @@ pub(super) struct Resync {
     vain_reloads: u8,
     /// How many requests for the awaited snapshot have found an upload under way.
     slow_offers: u8,
+    /// The `before` of the last request, unless that was answered. A later one could begin another upload each time.
+    asked_before: Option<TurnNumber>,
     /// How many turns had been played when the awaited snapshot was last asked for.
     asked_at: TurnNumber,
     /// The outvoted world, while that request is open.
@@ -66,7 +68,7 @@ impl Session {
         if let Some(turn) = self.playback.upheld.take()
             && self.resync.outvoted_at.take_if(|it| *it == turn).is_some()
         {
-            (self.resync.awaited, self.caught_up) = (None, false);
+            (self.resync.awaited, self.resync.asked_before, self.caught_up) = (None, None, false);
         }
         if let Some(desync) = self.playback.desync.take() {
             self.on_desync(now, desync);
@@ -78,7 +80,9 @@ impl Session {
         if self.is_time_to_reload() {
             self.resync.asked_at = self.playback.played;
             // A later snapshot could skip a turn that holds one of our inputs.
-            let start = Start::Snapshot { before: self.received_turns() };
+            let received = self.received_turns();
+            let start =
+                Start::Snapshot { before: *self.resync.asked_before.get_or_insert(received) };
             self.resync.kept = Some(self.set_world_aside(now, start).into());
             self.reconnect(now);
         }
@@ -88,6 +92,7 @@ impl Session {
     pub(super) fn decline_if_old(&mut self, now: Time, offered: Option<TurnNumber>) -> bool {
         let Resync { kept, awaited, .. } = &mut self.resync;
         let Some(former) = kept.take_if(|_| offered < *awaited) else { return false };
+        self.resync.asked_before = None;
         (self.position, self.playback) = (former.position, former.playback);
         (self.caught_up, self.route.download_patience) = (former.caught_up, Duration::ZERO);
         self.reconnect(now);
@@ -102,7 +107,9 @@ impl Session {
             && now - *kept.waiting_since.get_or_insert(now) >= OFFER_WITHIN
         {
             self.resync.slow_offers += 1;
+            let before = self.resync.asked_before;
             self.decline_if_old(now, None);
+            self.resync.asked_before = before;
         }
     }
 
@@ -173,5 +180,6 @@ impl Resync {
     /// Notes that the world which was outvoted has gone.
     pub fn forget_world(&mut self) {
         (self.outvoted_at, self.awaited, self.asked_at, self.slow_offers) = (None, None, 0, 0);
+        self.asked_before = None;
     }
 }

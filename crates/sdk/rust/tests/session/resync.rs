@@ -333,10 +333,12 @@ fn a_reload_does_not_stand_still_while_its_snapshot_is_uploaded() {
 }
 
 #[test]
-fn a_reload_that_has_thrice_found_an_upload_under_way_waits_for_it() {
+fn a_reload_keeps_asking_for_the_upload_under_way_and_waits_for_it_only_after_a_minute() {
     let mut rig = asking();
-    for waits in [false, false, false, true] {
+    for waits in (1..=10).map(|request| request == 10) {
         let (conn, began) = (rig.newest(), rig.now_ms());
+        assert_eq!(rig.conns[conn].start(), rig.conns[1].start());
+        assert!(!waits || began > 60_000);
         while rig.newest() == conn && rig.now_ms() - began < 5000 {
             rig.wait(200);
             rig.say(conn, ServerMessage::Alive);

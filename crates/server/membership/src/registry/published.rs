@@ -42,7 +42,7 @@ fn number<T: FromStr + ToString>(name: &str) -> Option<T> {
 impl Published {
     pub fn new(secrets: Secrets) -> Published {
         let (entries, cells, roster) = Default::default();
-Published { secrets, entries, cells, roster, ignored: 0 }
+        Published { secrets, entries, cells, roster, ignored: 0 }
     }
 
     pub fn take_nodes(&mut self, membership: &Membership, changes: Vec<Change>) -> Result<()> {
@@ -92,7 +92,8 @@ Published { secrets, entries, cells, roster, ignored: 0 }
             self.cells.insert(cell, Stored { revision, genuine, claim });
         }
         let view = membership.view();
-        let is_unknown = |&&cell: &&CellId| self.record(cell).is_none() && view.record(cell).is_none();
+        let is_unknown =
+            |&&cell: &&CellId| self.record(cell).is_none() && view.record(cell).is_none();
         if let Some(cell) = self.roster.0.iter().find(is_unknown) {
             bail!(
                 "etcd is being written back, and still lacks cell {cell}. If no host that knows that cell \
@@ -200,7 +201,11 @@ Published { secrets, entries, cells, roster, ignored: 0 }
             bytes += KEY_BYTES + signed.map_or(0, |json| json.len());
             bytes <= BYTES_AT_ONCE
         };
-        own.into_iter().chain(due.into_iter().cloned()).take(WRITES_MAX - 1).take_while(fits).collect()
+        own.into_iter()
+            .chain(due.into_iter().cloned())
+            .take(WRITES_MAX - 1)
+            .take_while(fits)
+            .collect()
     }
 }
 
