@@ -23,11 +23,13 @@ pub struct Referee {
     http: reqwest::blocking::Client,
     url: String,
     key: String,
-    /// A real referee saves these three in its database, in one transaction.
+    /// A real referee saves these four in its database, in one transaction.
     cursor: String,
     pub rulings: BTreeMap<MatchId, String>,
     /// The matches that were cut off and have no result, for the league to resume.
     pub cut_offs: BTreeMap<MatchId, CutOff>,
+    /// The forks whose replay this key gets only once their ancestors have ended.
+    withheld: BTreeMap<MatchId, MatchResult>,
 }
 
 impl Referee {
@@ -35,12 +37,13 @@ impl Referee {
         let http = reqwest::blocking::Client::builder();
         let http = http.tls_backend_preconfigured((*trust.tls()).clone()).build()?;
         let (url, key) = (url.into(), key.into());
-        let (cursor, rulings, cut_offs) = Default::default();
-        Ok(Referee { http, url, key, cursor, rulings, cut_offs })
+        let (cursor, rulings, cut_offs, withheld) = Default::default();
+        Ok(Referee { http, url, key, cursor, rulings, cut_offs, withheld })
     }
 
     /// Rules on the next page of the feed. After an error, the next call reads that page again.
     pub fn read_feed(&mut self) -> Result<()> {
+        let mut earlier = self.withheld.clone();
         let page: Value =
             self.get(&format!("/v1/feed?cursor={}&cut_off=true", self.cursor))?.json()?;
         let events = page["events"].as_array().ok_or("the feed has no events")?;
@@ -55,13 +58,23 @@ impl Referee {
                     self.note_cut_off(id, &result, cut_off);
                     continue;
                 }
-                let ruling = self.rule(id, &result, status["turns_lost"] == true)?;
-                println!("{id}: {ruling}");
-                self.rulings.insert(id, ruling);
-                self.cut_offs.remove(&id);
+                self.settle(id, result, status["turns_lost"] == true)?;
             }
         }
         self.cursor = page["cursor"].as_str().ok_or("the feed has no cursor")?.into();
+        earlier.retain(|id, _| self.withheld.contains_key(id));
+        earlier.into_iter().try_for_each(|(id, result)| self.settle(id, result, false))
+    }
+
+    fn settle(&mut self, id: MatchId, result: MatchResult, turns_lost: bool) -> Result<()> {
+        if let Some(ruling) = self.rule(id, &result, turns_lost)? {
+            println!("{id}: {ruling}");
+            self.rulings.insert(id, ruling);
+            self.withheld.remove(&id);
+        } else {
+            self.withheld.insert(id, result);
+        }
+        self.cut_offs.remove(&id);
         Ok(())
     }
 
@@ -77,13 +90,13 @@ impl Referee {
         }
     }
 
-    fn rule(&self, id: MatchId, result: &MatchResult, turns_lost: bool) -> Result<String> {
+    fn rule(&self, id: MatchId, result: &MatchResult, turns_lost: bool) -> Result<Option<String>> {
         let name = |seat: usize| result.seats[seat].player.clone().unwrap_or_default();
         let names = |seats: Vec<usize>| seats.into_iter().map(name).collect::<Vec<_>>();
         let text = |outcome: Option<&Outcome>| {
             outcome.map_or("undecided".into(), |it| String::from_utf8_lossy(&it.0).into_owned())
         };
-        Ok(match result.agreement {
+        Ok(Some(match result.agreement {
             Some(Agreement::Agreed) => {
                 format!(
                     "{}, as agreed",
@@ -94,10 +107,11 @@ impl Referee {
             // The seats disagree, or too few have spoken. Only the game itself can say who won.
             _ => {
                 let file = match self.get(&format!("/v1/matches/{id}/replay?version=2")) {
-                    // A 404 or a 409 is certain, so to ask again would only hold up the rest of the feed.
-                    Err(error) if matches!(error.status().map(u16::from), Some(404 | 409)) => {
-                        return Ok("void, since the replay is gone".into());
+                    // Neither of these may hold up the rest of the feed.
+                    Err(error) if error.status().is_some_and(|it| it == 404) => {
+                        return Ok(Some("void, since the replay is gone".into()));
                     }
+                    Err(error) if error.status().is_some_and(|it| it == 409) => return Ok(None),
                     answer => answer?.bytes()?,
                 };
                 let ruling = adjudicate(&Replay::read(&file, BODY_BYTES_MAX)?, Tug::outcome)?;
@@ -111,13 +125,13 @@ impl Referee {
                 // The forfeits stand, or a cheat could stop one resumed match after another.
                 if let Some(turns) = ruling.resume_from {
                     let resume = format!("resume it from its replay, with turns={turns}");
-                    return Ok(format!("no result; {resume}; forfeited by {forfeits:?}"));
+                    return Ok(Some(format!("no result; {resume}; forfeited by {forfeits:?}")));
                 }
                 let outcome = text(ruling.outcome.as_ref());
                 let conduct = format!("honest: {honest:?}, dishonest: {dishonest:?}");
                 format!("{outcome}, by replay; {conduct}; forfeited by {forfeits:?}")
             }
-        })
+        }))
     }
 
     fn get(&self, path: &str) -> reqwest::Result<reqwest::blocking::Response> {

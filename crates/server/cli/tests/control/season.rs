@@ -442,3 +442,18 @@ fn the_referee_reads_on_past_a_match_whose_replay_is_gone() {
     referee.read_feed().unwrap();
     assert!(referee.rulings[&id].starts_with("void"));
 }
+
+/// A read-only key gets a 409 for a fork while its parent is live.
+#[test]
+fn the_referee_asks_again_for_a_replay_that_is_withheld() {
+    let id = MatchId([1; 16]);
+    let result = json!({ "agreement": "unconfirmed", "seats": [{ "player": "ann" }] });
+    let page = |events: Value| (200, json!({ "events": events, "cursor": "1" }).to_string());
+    let first = page(json!([{ "status": { "id": id, "result": result } }]));
+    let answers = vec![first, (409, String::new()), page(json!([])), (404, String::new())];
+    let mut referee = referee_with(answers);
+    for rulings in [0, 1] {
+        referee.read_feed().unwrap();
+        assert_eq!(referee.rulings.len(), rulings);
+    }
+}
