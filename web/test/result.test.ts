@@ -268,6 +268,7 @@ test("the substitute of a lagging player has its time to come, though the seat i
   assert.deepEqual(ruleOn(plays, two).both, [[], [1]]);
   const stops = [...plays.slice(0, 3), [], [], [], [], second("dropped")];
   const from = (turn: number) => ({ occupants: [two.occupants[0], occupant(turn, null)] });
+  assert.deepEqual(ruleOn([...plays.slice(0, 2), second("dropped")], from(1)).both, [[], []]);
   assert.deepEqual(ruleOn(stops, from(3)).both, [[], []]);
   assert.deepEqual(ruleOn(stops, from(6)).both, [[true], []]);
   assert.deepEqual(rule([0, 1], 1).both, [[true], [1]]);

@@ -92,8 +92,10 @@ export function findAbsences(
         laggingFrom.clear();
       } else if (item.kind === "lagging") {
         for (const seat of playing) if (!item.seats.includes(seat)) laggingFrom.delete(seat);
+        // It may have gone before this turn, in a pause in which it was also reissued.
         for (const seat of item.seats)
-          if (!laggingFrom.has(seat)) laggingFrom.set(seat, { quiet: number, stopped: number });
+          if (!laggingFrom.has(seat))
+            laggingFrom.set(seat, { quiet: Math.max(number - 1, 0), stopped: number });
       } else if (item.kind === "ending") ending = number;
       else if (item.kind === "joined") {
         playing.add(item.seat);

@@ -255,6 +255,9 @@ impl MatchState {
 
     /// Notes that the seat is about to be reissued to another player.
     pub fn substitute(&mut self, seat: Seat) {
+        if self.phase == Phase::Waiting && Needs::<3>::met_by_scope().is_some() {
+            self.waited_ms = 0;
+        }
         self.seating.tenures.entry(seat).and_modify(|it| it.key = None);
         if self.seating.substitutes < SUBSTITUTES_LISTED {
             self.seating.substitutes += 1;

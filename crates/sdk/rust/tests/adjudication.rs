@@ -432,6 +432,7 @@ fn a_player_who_lags_but_plays_does_not_forfeit_for_its_substitute() {
     };
     assert_eq!(rule(2, 3), (vec![], false), "its substitute has its time to come");
     assert_eq!(rule(2, 60), (vec![true], false), "it had stopped playing");
+    assert_eq!(rule(0, 1), (vec![], false), "it went in the pause in which it was replaced");
     assert_eq!(rule(70, 60), (vec![], true), "the substitute came, and went");
 }
 

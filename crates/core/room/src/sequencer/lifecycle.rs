@@ -251,7 +251,10 @@ impl Lifecycle {
     }
 
     /// Counts a seat's absence from now, because the time so far was its former player's.
-    pub fn restart_absence(&mut self, now: Time, seat: Seat) {
+    pub fn restart_absence(&mut self, now: Time, seat: Seat, state: &MatchState) {
+        if state.phase == Phase::Waiting {
+            self.since = now;
+        }
         self.away_since[seat] = now;
     }
 
@@ -587,8 +590,10 @@ impl Lifecycle {
                 true => (reported, LAG_LEAVE_S),
                 false => (reported.max(self.lag_from), LAG_ENTER_S),
             };
+            // A game leaves out one report after it has reloaded.
+            let intervals = 1 + TurnNumber::from(state.outvoted().contains(*seat));
             state.turns.saturating_sub(newest)
-                > spec.hash_every_turns + slack_s * TurnNumber::from(spec.turn_hz)
+                > intervals * spec.hash_every_turns + slack_s * TurnNumber::from(spec.turn_hz)
         };
         state.playing.iter().filter(is_behind).collect::<SeatSet>()
             | (state.playing - self.attendance.connected)

@@ -158,7 +158,7 @@ impl Sequencer {
 
     /// Gives a substitute its own time to come, before it is dropped or is a no-show.
     fn expect_substitute(&mut self, now: Time, seat: Seat) {
-        self.lifecycle.restart_absence(now, seat);
+        self.lifecycle.restart_absence(now, seat, &self.record.state);
         let state = &self.record.state;
         if state.phase != Phase::Waiting && !state.played.contains(seat) {
             let grace = self.spec.start_timeout_s * u32::from(self.spec.turn_hz);

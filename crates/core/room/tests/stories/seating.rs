@@ -670,6 +670,33 @@ fn an_assignment_stands_through_a_reissue_until_its_player_is_replaced() {
 }
 
 #[test]
+fn a_substitute_in_a_lobby_has_its_own_time_to_come() {
+    let mut table = lobby(&["ann", "bob"]);
+    come(&mut table, 0);
+    table.run(580);
+    reissue(&mut table, 1, Some("max"));
+    for (ticks, is_no_show) in [(590, false), (20, true)] {
+        table.run(ticks);
+        assert_eq!(table.room.result().seats[1].no_show, is_no_show);
+    }
+}
+
+#[test]
+fn the_report_that_a_reload_leaves_out_does_not_make_its_seat_lag() {
+    let mut table = Table::playing(MatchSpec { turn_hz: 5, hash_every_turns: 20, ..spec(3) });
+    table.reporting = [Seat(0), Seat(1)].into_iter().collect();
+    let lags = |table: &Table| table.when(|it| matches!(it, Event::Lagging { .. }));
+    for (turn, hash) in [(20, crate::table::TRUE + 1), (60, crate::table::TRUE)] {
+        table.run_through(turn);
+        table.report(2, turn, hash);
+    }
+    table.run(30);
+    assert_eq!(lags(&table), [0; 0]);
+    table.run(30);
+    assert_eq!(lags(&table).len(), 1, "it has left out two");
+}
+
+#[test]
 fn the_substitute_of_a_no_show_has_its_own_time_to_come() {
     let mut table = lobby(&["ann", "bob"]);
     come(&mut table, 0);

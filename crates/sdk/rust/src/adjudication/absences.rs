@@ -59,7 +59,9 @@ impl Absences {
                 match event {
                     Event::Lagging { seats } => {
                         lagging_from.retain(|&it, _| !(playing - seats).contains(it));
-                        seats.iter().for_each(|it| _ = lagging_from.entry(it).or_insert([now; 2]));
+                        // It may have gone before this turn, in a pause in which it was also reissued.
+                        let since = [now.saturating_sub(1), now];
+                        seats.iter().for_each(|it| _ = lagging_from.entry(it).or_insert(since));
                     }
                     Event::Started { present } => {
                         gone_at.retain(|_, &mut (gone, _)| !may_be_misled(gone));
