@@ -72,3 +72,37 @@ fn a_stall_just_after_a_move_to_a_new_edge_makes_no_turn_late() {
         cell.faults = first.into_iter().chain([stall(9300, GATEWAYS[1], 1000)]).collect();
     });
 }
+
+/// TCP turns heavy loss into stalls that double, with a moment between them in which all that waited arrives.
+#[test]
+fn no_player_waits_long_at_an_edge_whose_paths_lose_most_packets() {
+    let mut late = Vec::new();
+    for seed in 0..100 {
+        let (mut cell, mut rng) = (small_cell(3, seed), fastrand::Rng::with_seed(seed));
+        (cell.edges, cell.heal_at) = (vec![0, 1, 2, 3], ms(20_000));
+        cell.matches[0].players = vec![Behaviour::Honest; 8];
+        cell.matches[0].spec.seats = 8;
+        let lossy = seed as usize % 4;
+        let (doublings, open_ms) = (rng.u32(1..4), 30 << rng.u32(..5));
+        cell.standbys = rng.bool();
+        for other in (0..4).filter(|&it| it != lossy) {
+            let mut at = 4000;
+            while at < 16_000 {
+                let lasts = 200 * ((2 << rng.u32(..=doublings)) - 1);
+                cell.faults.push(fault(
+                    at,
+                    Fault::StallPathTo(other),
+                    Target::Machine(lossy),
+                    lasts,
+                ));
+                at += lasts + rng.u64(5..open_ms);
+            }
+        }
+        cell.faults.sort_by_key(|it| it.at);
+        let tally = run(&cell).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        late.push((tally.get("ms late at most, whatever the faults"), seed));
+    }
+    late.sort();
+    late.reverse();
+    assert!((500..=2000).contains(&late[0].0), "{late:?}");
+}

@@ -92,6 +92,7 @@ impl Pace {
     ) -> Verdict {
         let late = self.unexcused(from, to).saturating_sub(period);
         tally.add("turns that were over 250 ms late", u64::from(late > QUIET));
+        tally.peak("ms late at most, whatever the faults", late.as_millis() as u64);
         if self.fault_mode == FaultMode::Overlapping || late <= ms(50) {
             return Ok(());
         }
