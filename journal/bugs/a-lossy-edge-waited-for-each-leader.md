@@ -21,3 +21,8 @@ A client is also sent away once its turn is 1.35 s late and the new leader has f
 ## Cost
 
 When two leaders die in a row, clients move to another edge sooner, where they must wait too.
+
+## A later attempt to repeat it
+
+`no_player_waits_long_at_an_edge_whose_paths_lose_most_packets` gives each path of one machine the stalls of a TCP that backs off. In 500 runs no turn was over 1.74 s late.
+But 240 runs also pass without the fix above, so that model lacks something of the real run, and `lossy-edge-keeps-players` stays open.

@@ -12,7 +12,7 @@ Keys rest on the rule that whoever knows a cell knows all that were listed befor
 
 ## Fix
 
-A host writes all the missing records in one transaction. etcd takes 128 operations in a list, so more are nested in it. One request holds 1.25 MiB of records, which is over a thousand small cells. A larger league still has a moment between requests.
+A host writes all the missing records in one transaction. etcd takes 128 operations in a list, so more are nested in it. One request holds 1.25 MiB of records, which is over a thousand small cells. A larger league needs [a roster](a-long-write-back-showed-some-cells.md).
 
 ## Test
 
