@@ -24,7 +24,8 @@ pub(crate) struct Results {
     pub reissued_at: BTreeMap<Seat, TurnNumber>,
     /// The seats that had finished when the match came to `Ending`.
     pub finished_in_play: SeatSet,
-    /// Whether the match ended in format 3. Otherwise not every node can be told the digests in its remarks.
+    /// Whether the match ended in format 3. Otherwise not every node can be told the digests in its remarks, or
+    /// knows the newer rules for its agreement.
     #[serde(default, with = "Since::<3>")]
     pub shows_digests: bool,
 }
@@ -63,8 +64,8 @@ impl GivenOutcome {
 }
 
 impl MatchState {
-    /// The result so far, of a match that has `seats` seats, of which those in `outvoted` may have reloaded.
-    pub fn result(&self, seats: u8, outvoted: SeatSet) -> MatchResult {
+    /// The result so far, of a match that has `seats` seats.
+    pub fn result(&self, seats: u8, outvoted_in_format_1: SeatSet) -> MatchResult {
         let no_shows = self.no_shows(seats);
         let seat_result = |seat| SeatResult {
             player: self.results.players.get(&seat).cloned(),
@@ -78,7 +79,8 @@ impl MatchState {
             occupants: self.occupants(seat),
         };
         MatchResult {
-            agreement: (self.phase == Phase::Ended).then(|| self.agreement(no_shows, outvoted)),
+            agreement: (self.phase == Phase::Ended)
+                .then(|| self.agreement(no_shows, outvoted_in_format_1)),
             created_unix_s: self.results.created_unix_s,
             started_unix_s: self.results.started_unix_s,
             ended_unix_s: self.results.ended_unix_s,
@@ -137,9 +139,28 @@ impl MatchState {
         self.seats_with_outcomes().iter().filter(is_timely).collect()
     }
 
+    fn never_played(&self, no_shows: SeatSet) -> SeatSet {
+        no_shows - self.seating.with_former_occupants()
+    }
+
+    /// Whether a player who has since been replaced was outvoted, or one who is not due yet gives another outcome.
+    /// A league may record any outcome that an agreed result lists.
+    fn has_disputer_out_of_play(&self, no_shows: SeatSet) -> bool {
+        !self.never_played(no_shows).covers(self.outvoted())
+            || differ(self.results.outcomes.values().map(|given| &given.outcome))
+    }
+
+    /// The rules of format 2 overlook such a player, and every host must give an ended match the same agreement.
+    /// So a leader that ends one in that format notes this seat as outvoted, which those rules do take for a dispute.
+    pub fn stand_in_for_disputer(&self, seats: u8) -> Option<Seat> {
+        let no_shows = self.no_shows(seats);
+        let is_overlooked = self.has_disputer_out_of_play(no_shows)
+            && self.agreement(no_shows, SeatSet::EMPTY) == Agreement::Agreed;
+        self.played.iter().next().filter(|_| is_overlooked)
+    }
+
     /// What a no-show says has no part in this, or it could turn its forfeit into a dispute.
-    fn agreement(&self, no_shows: SeatSet, outvoted: SeatSet) -> Agreement {
-        let never_played = no_shows - self.seating.with_former_occupants();
+    fn agreement(&self, no_shows: SeatSet, outvoted_in_format_1: SeatSet) -> Agreement {
         let with_outcomes = self.seats_with_outcomes();
         let outcomes = with_outcomes.iter().map(|seat| &self.results.outcomes[&seat].outcome);
         let hashes = self.final_hashes.iter().filter(|(seat, _)| self.played.contains(*seat));
@@ -150,11 +171,12 @@ impl MatchState {
             Agreement::Disagreed
         } else if !self.officials.removed.covers(no_shows) {
             Agreement::NoShow
-        } else if !never_played.covers(outvoted) {
+        } else if !(self.outvoted() & self.played).is_empty()
+            || !self.never_played(no_shows).covers(outvoted_in_format_1)
+        {
             // Otherwise a majority could forge a world, and have the others reload it and agree.
             Agreement::Disagreed
-        } else if differ(self.results.outcomes.values().map(|given| &given.outcome)) {
-            // One is of a player who is not due yet. A league may record any outcome that an agreed result lists.
+        } else if self.results.shows_digests && self.has_disputer_out_of_play(no_shows) {
             Agreement::Disagreed
         } else if timely.len() >= 2 && content.covers(self.playing) {
             Agreement::Agreed
@@ -166,4 +188,18 @@ impl MatchState {
 
 fn differ<T: PartialEq>(mut values: impl Iterator<Item = T>) -> bool {
     values.next().is_some_and(|first| values.any(|value| value != first))
+}
+
+/// A known bug: see `journal/bugs/an-upgrade-changed-an-agreement.md`.
+#[test]
+#[should_panic(expected = "an older host gives another agreement")]
+fn every_release_gives_one_agreement_to_a_seat_that_was_outvoted_in_format_1() {
+    let spec = ironfield_protocol::MatchSpec { seats: 3, ..Default::default() };
+    let mut state = MatchState::new(&spec, Phase::Ended);
+    state.played = SeatSet::all(3);
+    let given = |seat| (seat, GivenOutcome::new(Outcome::default(), 0, None));
+    state.results.outcomes = state.played.iter().map(given).collect();
+    // An older host does not look at the flags.
+    let [older, newer] = [0, 0b100].map(|it| state.result(3, SeatSet::from_bits(it)).agreement);
+    assert_eq!(older, newer, "an older host gives another agreement");
 }

@@ -324,7 +324,7 @@ impl Room {
 
     /// The players, times and outcomes that are saved so far.
     pub fn result(&self) -> MatchResult {
-        self.state.result(self.spec.seats, self.state.outvoted() | self.outvoted_in_format_1())
+        self.state.result(self.spec.seats, self.outvoted_in_format_1() - self.state.outvoted())
     }
 
     /// Format 1 saves no postmortem, nor who was outvoted. Only the first flags say, and a later one may have

@@ -646,6 +646,9 @@ impl Lifecycle {
         let is_overdue = now - self.since >= FINAL_HASH_WAIT || spec.period() * turns >= ENDING_MAX;
         if (is_compared && heard.covers(self.active(&record.state))) || is_overdue {
             record.event(Event::Ended { hashes: hashes.clone() });
+            if let Some(seat) = record.state.stand_in_for_disputer(spec.seats) {
+                record.note_since_2(|needs| Note::Outvoted(needs, SeatSet::from_iter([seat])));
+            }
         }
     }
 }

@@ -577,6 +577,33 @@ fn an_agreed_result_lists_no_other_outcome_of_a_newcomer_who_never_joined() {
     }
 }
 
+/// The agreement of a match in which a newcomer gives another outcome, which a02fbb64 overlooks. And that of a copy
+/// which is given the last turn without its notes, as a leader of that release would have written it.
+fn agreements_beside_a_newcomer(format: Format) -> [Agreement; 2] {
+    let mut table = lobby(&["", "bob", "cat"]);
+    table.format = format;
+    (1..3).for_each(|seat| come(&mut table, seat));
+    table.run(100);
+    assign(&mut table, 0, "dan").unwrap();
+    table.sequencer.attach(table.now, Seat(0));
+    table.say_outcome(0, b"lost");
+    (1..3).for_each(|seat| table.finish_with(seat, b"won"));
+    let mut copy = table.room.clone();
+    while !table.room.is_ended() {
+        copy = table.room.clone();
+        table.run(1);
+    }
+    let record = [&[0][..], table.turns.last().unwrap()].concat();
+    format.scope(|| copy.apply(&record).unwrap());
+    [table.room, copy].map(|it| it.result().agreement.unwrap())
+}
+
+#[test]
+fn a_match_keeps_the_agreement_that_the_leader_which_ended_it_has_published() {
+    assert_eq!(agreements_beside_a_newcomer(Format(2)), [Agreement::Disagreed, Agreement::Agreed]);
+    assert_eq!(agreements_beside_a_newcomer(Format::NEWEST), [Agreement::Disagreed; 2]);
+}
+
 #[test]
 fn a_new_games_divergence_is_flagged_though_the_seats_last_game_had_diverged_too() {
     let changes: [fn(&mut Table); 3] = [
