@@ -1,6 +1,6 @@
 # A seat that had spent its flags was never flagged again
 
-**State:** fixed for a seat that stays in step for a minute, and otherwise open. **Found by:** a review.
+**State:** fixed, since [flags are no longer withheld](flags-were-withheld.md). **Found by:** a review.
 
 ## How it showed
 

@@ -62,7 +62,7 @@ pub(super) struct DivergenceDetector {
     complete_from: TurnNumber,
     /// The turns at which a divergence has been found but not yet flagged.
     owed: OwedFlags,
-    pub budget: FlagBudget,
+    budget: FlagBudget,
     /// The turns with new reports in this tick, in order. Each is compared once, not once for each seat.
     fresh: Vec<TurnNumber>,
     /// The turns of the late reports that wait for the next scan, and how many the present scan has.
@@ -80,7 +80,6 @@ pub(super) struct DivergenceDetector {
     /// turns go on closing while nothing can be saved, and a flag's deadline is counted in turns.
     unsaved: Vec<ReportEntry>,
     reports_per_turn: usize,
-    turn_hz: u8,
     hash_every: TurnNumber,
     window: TurnNumber,
     pruned_at: TurnNumber,
@@ -127,7 +126,6 @@ impl DivergenceDetector {
             appended: room.report_log.appended,
             unsaved: Vec::new(),
             reports_per_turn: reports_per_turn(room.spec().period()),
-            turn_hz: room.spec().turn_hz,
             hash_every: room.spec().hash_every_turns,
             window: report_log::window_turns(room.spec()),
             pruned_at: room.turns(),
@@ -378,12 +376,6 @@ impl DivergenceDetector {
         if self.owed.is_empty() {
             return;
         }
-        // One that is withheld must not take the place of another in the turn.
-        self.owed.retain(|turn| {
-            let suspects = self.reports[turn].new_suspects();
-            self.budget.suspect(suspects, record.state.turns, self.turn_hz);
-            self.budget.allows(suspects)
-        });
         let (state, is_last_turn) = (&record.state, record.state.phase == Phase::Ended);
         // Each report about such a turn makes its flag owed again, so none need take the place of another.
         let awaits_a_majority = |turn: &TurnNumber| {
@@ -401,18 +393,24 @@ impl DivergenceDetector {
         // Each liar can have a recent turn flagged once more, which could fill every turn of a large match.
         let is_fresh =
             |turn: &TurnNumber| *turn >= self.complete_from && !self.reports[turn].is_flagged();
-        for turn in self.owed.take(is_fresh, is_ready, |turn| self.reports[turn].reporters) {
+        let is_crowded = self.owed.len() > self.owed.per_turn;
+        let len = |turn: &TurnNumber| {
+            let reports = &self.reports[turn];
+            flag_len(self.budget.listed(reports, is_crowded), reports.reporters)
+        };
+        for turn in self.owed.take(is_fresh, is_ready, len) {
             let reported = self.reports.entry(turn).or_default();
             let is_undecided = reported.is_undecided(silent(&record.state, turn));
             let is_news = !is_undecided || !reported.new_suspects().is_empty();
-            if !is_news || !self.budget.allows(reported.new_suspects()) {
+            if !is_news {
                 continue;
             }
-            self.budget.spend(flag_len(reported.reporters), reported.new_suspects());
+            let listed = self.budget.listed(reported, is_crowded);
+            self.budget.spend(flag_len(listed, reported.reporters));
             let suspects = if is_undecided { reported.reporters } else { reported.suspects() };
             let entry = ReportEntry::flagged(turn, suspects);
             reported.add(entry);
-            let mut divergence = reported.divergence(turn);
+            let mut divergence = reported.divergence(turn, listed);
             // Those who were quick outvote nobody. Another flag names the minority once that is sure.
             if is_undecided && !std::mem::take(&mut divergence.minority).is_empty() {
                 self.owed.extend([turn].into_iter());

@@ -200,7 +200,6 @@ impl Sequencer {
         self.inputs.restart(seat, &self.record.state);
         self.detector.forget_early(seat);
         self.detector.note_new_game(seat, &mut self.record);
-        self.detector.budget.forgive(seat);
         self.logins.remove(&seat);
         self.lifecycle.forget_requests(seat, &self.record.state);
     }

@@ -17,10 +17,10 @@ const FLAG_BYTES_PER_TURN_MAX: usize = 90 * FLAGS_PER_TURN_MAX;
 /// That many flags take 17 turns.
 pub(super) const FLAGS_AHEAD_MAX: usize = 8192;
 
-/// The most bytes of a flag for a turn that these seats have reported.
-pub(super) fn flag_len(reporters: SeatSet) -> usize {
+/// The most bytes of a flag that has the hashes of the `listed` seats, and whose minority is among the `reporters`.
+pub(super) fn flag_len(listed: SeatSet, reporters: SeatSet) -> usize {
     let wide_set = if reporters.bits().is_some() { 0 } else { SeatSet::BYTES + 2 };
-    9 + wide_set + 9 * (reporters.len() + 1)
+    9 + wide_set + 9 * (listed.len() + 1)
 }
 
 #[derive(Debug)]
@@ -34,7 +34,7 @@ pub(super) struct OwedFlags {
 
 impl OwedFlags {
     pub fn new(seats: u8) -> OwedFlags {
-        let longest = flag_len(SeatSet::all(seats));
+        let longest = flag_len(SeatSet::all(seats), SeatSet::all(seats));
         let per_turn = FLAGS_PER_TURN_MAX.min(FLAG_BYTES_PER_TURN_MAX / longest);
         OwedFlags { per_turn, turns: BTreeMap::new(), found: 0 }
     }
@@ -77,7 +77,7 @@ impl OwedFlags {
         &mut self,
         is_fresh: impl Fn(&TurnNumber) -> bool,
         is_ready: impl Fn(&TurnNumber) -> bool,
-        reporters: impl Fn(&TurnNumber) -> SeatSet,
+        len: impl Fn(&TurnNumber) -> usize,
     ) -> Vec<TurnNumber> {
         let mut ready: Vec<_> = self.turns.keys().copied().filter(is_ready).collect();
         if ready.len() > self.per_turn {
@@ -85,7 +85,7 @@ impl OwedFlags {
             ready.truncate(FLAGS_PER_TURN_MAX);
             let mut bytes = 0;
             ready.retain(|turn| {
-                bytes += flag_len(reporters(turn));
+                bytes += len(turn);
                 bytes <= FLAG_BYTES_PER_TURN_MAX
             });
         }

@@ -37,6 +37,8 @@ struct Dissent {
     flagged: SeatSet,
     /// Whether one of those flags has left out a suspect of an earlier one.
     has_cleared: bool,
+    /// Whether the last of them showed no majority. A scan does not return this: clients have long stopped waiting.
+    was_tied: bool,
 }
 
 impl Dissent {
@@ -69,6 +71,7 @@ impl TurnReports {
             ReportEntry::Report { seat, hash, .. } => return self.add_report(seat, hash),
             ReportEntry::Flagged { suspects, .. } | ReportEntry::FlaggedWide { suspects, .. } => {
                 self.dissent().note_flag(suspects);
+                self.dissent().was_tied = self.minority().is_none();
             }
         }
         true
@@ -104,6 +107,7 @@ impl TurnReports {
             dissent.equivocating = dissent.equivocating | newer.equivocating;
             dissent.second = dissent.second.or(newer.second);
             dissent.has_cleared |= newer.has_cleared;
+            dissent.was_tied = newer.was_tied;
             dissent.note_flag(newer.flagged);
         }
     }
@@ -154,21 +158,39 @@ impl TurnReports {
         self.dissent.as_ref().map_or(SeatSet::EMPTY, |it| self.suspects() - it.flagged)
     }
 
-    /// Whether a flag now would point at a seat that no earlier one for this turn did, or be the first
-    /// to clear one. That is how a late report breaks a tie, so that the odd seat reloads.
-    pub fn needs_a_flag(&self) -> bool {
-        let clears = |it: &Dissent| !it.has_cleared && !self.suspects().covers(it.flagged);
-        self.differs()
-            && (!self.new_suspects().is_empty() || self.dissent.as_deref().is_some_and(clears))
+    /// Whether a flag now would be the first to clear a seat, or would show a majority where the last showed none.
+    /// That is how a late report breaks a tie, so that the odd seat reloads and the others are not alarmed.
+    fn is_overturned(&self) -> bool {
+        self.dissent.as_deref().is_some_and(|it| {
+            !it.has_cleared && !self.suspects().covers(it.flagged)
+                || it.was_tied && self.minority().is_some()
+        })
     }
 
-    pub fn divergence(&self, turn: TurnNumber) -> Divergence {
+    /// Whether a flag now would point at a seat that no earlier one for this turn did, or overturn one.
+    pub fn needs_a_flag(&self) -> bool {
+        self.differs() && (!self.new_suspects().is_empty() || self.is_overturned())
+    }
+
+    /// The fewest seats whose hashes tell a client what all would: those that have yet to be shown as outvoted,
+    /// and enough of the majority to outnumber them, even if a second hash is counted.
+    pub fn essential_reporters(&self) -> SeatSet {
+        let Some(minority) = self.minority() else { return self.reporters };
+        let new = self.new_suspects();
+        let mut shown = if new.is_empty() || self.is_overturned() { minority } else { new };
+        self.dissent.iter().flat_map(|it| it.second).for_each(|(seat, _)| shown.insert(seat));
+        shown | (self.reporters - minority).iter().take(shown.len() + 2).collect()
+    }
+
+    /// The flag for these reports, with the hashes of the `listed` seats.
+    pub fn divergence(&self, turn: TurnNumber, listed: SeatSet) -> Divergence {
         let minority = self.minority().unwrap_or_default();
         // Clients count the hashes, so a seat that is outvoted already must not be against the others twice.
         let majority = (self.reporters - minority).iter().next().filter(|_| !minority.is_empty());
         let is_outvoted = |seat| majority.is_some_and(|it| self.camp(it).0 != self.camp(seat).0);
         let second = self.dissent.as_ref().and_then(|it| it.second);
-        let hashes = self.firsts().chain(second.filter(|&(seat, _)| !is_outvoted(seat))).collect();
+        let firsts = self.firsts().filter(|&(seat, _)| listed.contains(seat));
+        let hashes = firsts.chain(second.filter(|&(seat, _)| !is_outvoted(seat))).collect();
         Divergence { turn, minority, hashes }
     }
 }

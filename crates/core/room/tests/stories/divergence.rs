@@ -656,3 +656,22 @@ fn a_seat_is_outvoted_once_those_that_could_have_backed_it_no_longer_will() {
         assert_eq!(minorities(&table), [seats(&[]), seats(&[2])]);
     }
 }
+
+#[test]
+fn liars_who_differ_and_report_first_are_outvoted_once_the_others_report() {
+    for fails_over in [false, true] {
+        let mut table = Table::playing(spec(5));
+        table.run_through(100);
+        table.report(0, 100, 13);
+        table.report(1, 100, 14);
+        table.run(15);
+        if fails_over {
+            table.fail_over();
+            table.seat_everyone();
+        }
+        (2..5).for_each(|seat| table.report(seat, 100, TRUE));
+        table.run(10);
+        let minorities = Vec::from_iter(table.flags().iter().map(|it| it.1.minority));
+        assert_eq!(minorities, [seats(&[]), seats(&[0, 1])]);
+    }
+}

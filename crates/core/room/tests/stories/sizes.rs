@@ -214,7 +214,7 @@ fn liars_about_recent_turns_hold_up_no_flag_for_an_old_one() {
 }
 
 #[test]
-fn two_dozen_liars_cannot_fill_a_large_match_with_flags_or_hide_another_seats() {
+fn the_flags_of_two_dozen_liars_become_short_and_hide_no_other_seats() {
     let mut table = Table::playing(MatchSpec { hash_every_turns: 1, turn_hz: 60, ..spec(160) });
     table.reporting = SeatSet::all(160);
     table.run(30);
@@ -224,10 +224,17 @@ fn two_dozen_liars_cannot_fill_a_large_match_with_flags_or_hide_another_seats() 
             (2..24).for_each(|liar| table.report(liar, table.room.turns() - u32::from(liar), 13));
             table.run(1);
         }
-        std::mem::take(&mut table.turns).iter().map(Vec::len).sum::<usize>()
+        let flags = table.flags();
+        (flags, std::mem::take(&mut table.turns).iter().map(Vec::len).sum::<usize>())
     };
-    let bytes = [lie(1200u32), lie(300)];
-    assert!(bytes[0] < 40 << 20 && bytes[1] < 10_000, "20 s and 5 s more took {bytes:?} bytes");
+    let [(_, at_first), (flags, later)] = [lie(1200u32), lie(300)];
+    assert!(at_first < 40 << 20 && later < 90 * flags.len(), "they took {at_first} and {later}");
+    assert!((300..=23 * 300).contains(&flags.len()));
+    for (_, flag) in flags {
+        let backers = flag.hashes.iter().filter(|it| !flag.minority.contains(it.0)).count();
+        let shows_a_lie = flag.hashes.iter().any(|it| it.1 != TRUE.into());
+        assert!(shows_a_lie && 2 * backers > flag.hashes.len(), "{flag:?} misleads a client");
+    }
     table.run(30);
     let turn = table.room.turns() - 1;
     table.report(100, turn, 13);
@@ -235,7 +242,7 @@ fn two_dozen_liars_cannot_fill_a_large_match_with_flags_or_hide_another_seats() 
     assert_eq!(table.flagged(), [turn]);
 }
 
-/// A match in which seats 0 to 25 have lied until they can cause no more flags.
+/// A match in which seats 0 to 25 have lied until its flags are short.
 fn with_spent_liars() -> Table {
     let mut table = Table::playing(MatchSpec { hash_every_turns: 1, ..spec(SEATS_MAX) });
     table.reporting = SeatSet::all(SEATS_MAX);
@@ -254,11 +261,11 @@ fn keep_lying(table: &mut Table, ticks: u32) {
 }
 
 #[test]
-fn flags_that_are_withheld_hold_up_no_other() {
+fn short_flags_hold_up_no_other() {
     let mut table = with_spent_liars();
     table.report(200, 1, 13);
     keep_lying(&mut table, 40);
-    assert_eq!(table.flagged(), [1]);
+    assert!(table.flagged().contains(&1));
 }
 
 /// Whether a spent liar's next divergence is flagged, once it has been in step for this many turns.
@@ -272,15 +279,19 @@ fn is_flagged_after(turns: u32) -> bool {
 }
 
 #[test]
-fn a_seat_that_has_spent_its_flags_is_flagged_again_after_a_minute_in_step() {
-    assert!(is_flagged_after(610));
+fn a_seat_that_diverges_all_the_time_is_flagged_each_time() {
+    assert!(is_flagged_after(50) && is_flagged_after(610), "the flag is withheld");
 }
 
-/// A known bug: see `journal/bugs/a-seat-was-never-flagged-again.md`.
 #[test]
-#[should_panic(expected = "the flag is withheld")]
-fn a_seat_that_diverges_all_the_time_is_flagged_each_time() {
-    assert!(is_flagged_after(50), "the flag is withheld");
+fn a_burst_of_lies_is_flagged_within_40_turns_in_the_largest_match() {
+    let mut table = Table::playing(MatchSpec { hash_every_turns: 1, ..spec(SEATS_MAX) });
+    table.reporting = SeatSet::all(SEATS_MAX);
+    table.run(2000);
+    let lies = Vec::from_iter((1..2000).step_by(2));
+    lies.iter().for_each(|&turn| table.report(200, turn, 13));
+    table.run(40);
+    assert_eq!(table.flagged().len(), lies.len());
 }
 
 /// How many turns an honest seat's input waits behind its reports of a 15 s outage, beside these liars.
