@@ -5,6 +5,7 @@ import { test, type TestContext } from "node:test";
 import type { Start } from "../sdk/src/messages.js";
 import { claimOf } from "../sdk/src/packing.js";
 import { Writer } from "../sdk/src/postcard.js";
+import { Smoothness } from "../sdk/src/smoothness.js";
 import { parseTurn } from "../sdk/src/turn.js";
 import { counting, framed, items, scripted } from "./support/script.js";
 
@@ -122,4 +123,22 @@ test("a reload keeps asking for the upload under way, and waits for it only the 
     assert.equal(asked === newest(), waits);
     if (!waits) welcome();
   }
+});
+
+test("a slow reload is not reported as a stall of the player's line", (t) => {
+  const takeNews = t.mock.method(Smoothness.prototype, "takeNews");
+  const { client, newest, serve, turn, wait } = goneWrong(t);
+  turn(FLAG, items.snapshotDue);
+  for (const edge = newest(); edge === newest();) turn();
+  wait(400);
+  serve(11);
+  turn();
+  turn();
+  client.send(Uint8Array.of(1));
+  turn();
+  const told = takeNews.mock.calls.flatMap((it) => it.result ?? []);
+  assert.deepEqual(
+    told.filter((it) => it.kind === "stall"),
+    [],
+  );
 });

@@ -318,6 +318,7 @@ export class Session {
   private switchTo(stream: Stream, caughtUp = false): void {
     this.playedBefore = Math.max(this.playedBefore, this.stream.playback.played);
     [this.stream, this.caughtUp] = [stream, caughtUp];
+    this.smoothness.expectNoTurn();
     if (this.stage === "failed") return;
     this.stop("failed");
     this.start();

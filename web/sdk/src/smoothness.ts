@@ -32,6 +32,11 @@ export class Smoothness {
   private isHalted = false;
   private readonly unsent: { turn: number; from: number; until: number }[] = [];
 
+  /** Stops the clock until the next live turn. The wait for another world says nothing of the player's line. */
+  expectNoTurn(): void {
+    this.lastTurnAt = null;
+  }
+
   /** Times a new turn. Old turns do not start the clock, but may end a wait. */
   turnArrived(now: number, turn: Turn, periodMs: number, isLive: boolean): void {
     const from = this.lastTurnAt;

@@ -100,6 +100,7 @@ impl Session {
     pub(super) fn set_world_aside(&mut self, now: Time, start: Start) -> FormerWorld {
         self.played_before = self.played_before.max(self.playback.played);
         self.chain_breaks = 0;
+        self.smoothness.expect_no_turn();
         let undecided = Position::Undecided { start, download: None };
         FormerWorld {
             position: std::mem::replace(&mut self.position, undecided),

@@ -48,6 +48,11 @@ impl Smoothness {
         }
     }
 
+    /// Stops the clock until the next live turn. The wait for another world says nothing of the player's line.
+    pub fn expect_no_turn(&mut self) {
+        self.last_turn_at = None;
+    }
+
     /// Times a new turn, after its events. Old turns do not start the clock, but may end a wait.
     pub fn turn_arrived(
         &mut self,

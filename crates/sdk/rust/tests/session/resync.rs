@@ -370,3 +370,20 @@ fn a_declined_reload_leaves_no_patience_for_a_silent_edge() {
     });
     assert!(after_it <= usually + 100, "{after_it} ms, and usually {usually}");
 }
+
+#[test]
+fn a_slow_reload_is_not_reported_as_a_stall_of_the_players_line() {
+    let mut rig = Rig::playing(5);
+    let (turn, truth, own) = go_wrong(&mut rig);
+    rig.turn(0, &[], &[flag(turn, &[truth, own, truth]), Event::SnapshotDue]);
+    rig.live(0, 31);
+    rig.wait(300);
+    serve_the_truth(&mut rig, 11);
+    for (wait_ms, stalls) in [(0, 0), (160, 1)] {
+        rig.wait(wait_ms);
+        rig.live(1, 5);
+        rig.send(b"move");
+        let asides = rig.conns[1].asides();
+        assert_eq!(asides.iter().filter(|it| matches!(it, Aside::Stall(_))).count(), stalls);
+    }
+}
