@@ -12,7 +12,7 @@ No other object names a stream's last batch. Hosts remember it, but passed that 
 
 ## Fix
 
-A host asks the others as it starts. `close-cell` waits while readers wait for a batch. A restart of every host at once still forgets it, and so does an heir if no reader had noticed: that is the known issue `last-batch-forgotten`.
+A host asks the others as it starts. `close-cell` waits while readers wait for a batch. A restart of every host at once still forgot it, and so did an heir if no reader had noticed, until [a later fix](a-restart-of-every-host-hid-a-missing-batch.md).
 
 ## Test
 

@@ -16,15 +16,10 @@ use ironfield_server_archive::{Attached, Attachment, Blob, Lookup, streaming};
 use ironfield_server_host::EvidenceJob;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::pin::pin;
-use std::time::Duration;
 use tokio::sync::Semaphore;
 
-/// For how long evidence may be only in this host's memory, while the archive is slow to take it.
-const SET_ASIDE_AFTER: Duration = Duration::from_millis(500);
-
 impl Node {
-    /// Archives a piece of evidence, in one of these `slots`. It is set aside if that is slow, or fails.
+    /// Archives a piece of evidence, in one of these `slots`.
     pub(crate) async fn store_evidence(
         &self,
         job: &EvidenceJob,
@@ -46,24 +41,7 @@ impl Node {
             }
         };
         files.push(Attached::new(self, room, name, json.into()).await?);
-        let mut attaching = pin!(async {
-            let _slot = slots.acquire().await?;
-            archive.attach_in_order(&files).await
-        });
-        let set_aside = async {
-            if let Err(error) = archive.set_aside(self, &files).await {
-                let error = format!("{error:#}");
-                tracing::warn!(id = %room, error, "cannot set a divergence's evidence aside");
-            }
-        };
-        match tokio::time::timeout(SET_ASIDE_AFTER, &mut attaching).await {
-            Ok(Ok(())) => Ok(()),
-            Ok(failure) => {
-                set_aside.await;
-                failure
-            }
-            Err(_) => tokio::join!(attaching, set_aside).0,
-        }
+        archive.attach_only_copies(self, &files, slots).await
     }
 
     pub(crate) async fn divergence(

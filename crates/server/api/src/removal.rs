@@ -59,6 +59,9 @@ pub async fn forget(node: &Node, id: NodeId, run: RunId) -> Result<()> {
     Ok(())
 }
 
+pub const UNARCHIVED_EVIDENCE: &str =
+    "has evidence of a divergence, which it has yet to archive; if this lasts, mend the archive";
+
 /// Says what to do about a host that keeps files for the lost turns of a sealed group.
 pub fn last_files(group: GroupId) -> String {
     format!(
@@ -167,6 +170,9 @@ impl Inquiry {
             .filter(|_| has_folder)
             .map(|it| format!("host {id} {it}"))
             .or(why)
+            .or_else(|| {
+                own.has_unarchived_evidence.then(|| format!("host {id} {UNARCHIVED_EVIDENCE}"))
+            })
     }
 
     /// A group drops a replica only once a fourth host has taken its place.

@@ -9,7 +9,7 @@ use crate::envelope::Target;
 use crate::health::Evidence;
 use crate::leader::unexpected;
 use crate::members::ListMembers;
-use crate::removal::last_files;
+use crate::removal::{UNARCHIVED_EVIDENCE, last_files};
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result, archive};
 use futures_util::future::join_all;
@@ -203,6 +203,9 @@ impl Rpc for ConfirmEmpty {
         if let Some(&group) = overview.kept_for_lost_turns.first() {
             return Err(Error::conflict(format_args!("it {}", last_files(group))));
         }
+        if host.archive.has_set_aside() {
+            return Err(Error::conflict(format_args!("it {UNARCHIVED_EVIDENCE}")));
+        }
         let is_recovering = overview.groups.iter().any(|group| group.role == Role::Recovering);
         if is_recovering || overview.is_in_doubt || !overview.ready && !node.is_draining() {
             return Err(Error::conflict("it has not caught up"));
@@ -221,6 +224,7 @@ impl Rpc for ConfirmEmpty {
         let token = fastrand::u64(..);
         if is_sealed {
             host.archive.store().leave_token(token).await.map_err(archive::failed)?;
+            host.archive.bequeath_heads(node).await.map_err(archive::failed)?;
         }
         Ok(Bequest { token, retention_s: retention_s(node)? })
     }

@@ -1,7 +1,8 @@
 //! Finds the batches that a reader has yet to read in a bucket, and asks the bucket only what the hosts cannot say.
 
+use crate::saved_heads::{HeadsFile, SavedHeads};
 use crate::store::Standing;
-use crate::{Archive, Cell, Result};
+use crate::{Archive, Cell, Home, Result};
 use anyhow::ensure;
 use futures_util::future::join_all;
 use ironfield_core_archive::{
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 const CHECK_EVERY: Duration = Duration::from_secs(65);
 
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
+const SAVE_EVERY: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 
 /// How long a reader waits for a host's report, and for that of a host whose last call failed.
@@ -34,6 +36,7 @@ pub type Backlog = BTreeMap<Stream, Option<Unread>>;
 pub struct Knowledge {
     state: Mutex<State>,
     news: watch::Sender<()>,
+    saved: SavedHeads,
 }
 
 #[derive(Default)]
@@ -65,10 +68,15 @@ struct Situation {
 }
 
 impl Knowledge {
-    pub fn new(moves: u64) -> Knowledge {
-        let stream = crate::random();
-        let state = State { moves, stream, writing: stream, ..State::default() };
-        Knowledge { state: Mutex::new(state), news: Default::default() }
+    pub fn new(home: &Home, moves: u64) -> Knowledge {
+        let (stream, (saved, heads)) = (crate::random(), SavedHeads::open(home, moves));
+        let state = State { moves, stream, writing: stream, heads, ..State::default() };
+        Knowledge { state: Mutex::new(state), news: Default::default(), saved }
+    }
+
+    fn file(&self) -> HeadsFile {
+        let state = self.state();
+        HeadsFile::new(state.moves, &state.heads)
     }
 
     /// Forgets all and draws a new stream if the archive has moved, and returns whether it has.
@@ -126,6 +134,33 @@ impl Archive {
             // Once the mark has been seen after a batch, it can be put back.
             self.identity.wake.notify_one();
         }
+    }
+
+    /// A failure is let pass: the data directory's disk may be full, and archiving is what frees it.
+    pub(crate) async fn save_heads(&self) {
+        if !self.store.is_folder() {
+            self.feed.saved.save(|| self.feed.file()).await.ok();
+        }
+    }
+
+    /// A host saves its own head before it releases a match. This saves the others', in case their disks are lost.
+    pub(crate) async fn keep_saving_heads(&self) {
+        while !self.store.is_folder() {
+            sleep(SAVE_EVERY).await;
+            self.save_heads().await;
+        }
+    }
+
+    /// Leaves the heads in the bucket, for the heir of this cell.
+    pub async fn bequeath_heads(&self, cell: &impl Cell) -> Result<()> {
+        if self.store.is_folder() || cell.format() < Format(3) {
+            return Ok(());
+        }
+        // Every host replaces the same object.
+        let (_, reports) = self.gather_heads(cell).await?;
+        let has_heard_all = cell.keepers().iter().all(|it| reports.contains_key(&it.id));
+        ensure!(has_heard_all, "a host has yet to say where the feed ends");
+        self.store.leave_heads(&self.feed.file()).await
     }
 
     /// It changes whenever this host hears of a batch.
@@ -252,6 +287,8 @@ impl Archive {
     ) -> Result<BTreeSet<Stream>> {
         let own = self.store.cell;
         if !reports[&cell.me()].has_looked {
+            let bequeathed = self.bequeathed_heads(cells).await?;
+            self.merge_heads(&mut self.feed.state(), bequeathed);
             return self.store.streams_of(cells).await;
         }
         let is_checked = reports.values().any(|it| it.has_checked_lately);
@@ -309,11 +346,22 @@ impl Archive {
         Ok(self.feed.state().heads.0.iter().map(|(it, head)| (it.0, head.newest + 1)).collect())
     }
 
+    /// The heads that these retired cells have left, but for those that have expired.
+    async fn bequeathed_heads(&self, cells: &[CellId]) -> Result<Vec<(Stream, Head)>> {
+        let mut heads = Vec::new();
+        for &cell in cells.iter().filter(|&&it| it != self.store.cell) {
+            heads.extend(self.store.heads_left_by(cell).await?.heads);
+        }
+        heads.retain(|(_, head)| !self.has_batch_expired(head.unix_s));
+        Ok(heads)
+    }
+
     /// Lists the end of every stream.
     async fn look_at_feed(&self, cell: &impl Cell) -> Result<()> {
         let moves = self.feed.state().moves;
         let streams = self.store.streams_of(&self.cells(cell)).await?;
-        let heads = self.store.heads_of(&streams).await?;
+        let mut heads = self.store.heads_of(&streams).await?;
+        heads.merge(self.bequeathed_heads(&cell.inherited()).await?);
         let mut gone = self.feed.state().heads.0.clone();
         gone.retain(|it, head| !heads.0.contains_key(it) && self.has_batch_expired(head.unix_s));
         let mut state = self.feed.state();

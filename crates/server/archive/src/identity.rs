@@ -82,7 +82,7 @@ pub struct Inquiry {
 }
 
 pub struct Identity {
-    home: Home,
+    pub home: Home,
     state: Mutex<State>,
     /// Held while the record is written, so that an older one never replaces a newer.
     saving: tokio::sync::Mutex<()>,
@@ -742,7 +742,7 @@ impl Archive {
         let Some(record) = record else { return Ok(()) };
         let (data, copy) = (self.identity.home.data.clone(), record.clone());
         blocking(move || {
-            save(&data, &copy)?;
+            save(&data, RECORD_FILE, &copy)?;
             let left = reminders.lock().expect("no holder panics");
             if *left == covered {
                 backups::clear_reminders(&data);
@@ -757,11 +757,12 @@ impl Archive {
 }
 
 /// Replaces the record atomically and durably.
-fn save(data: &Path, record: &Saved) -> io::Result<()> {
+/// Replaces a small file of the data directory, atomically and durably.
+pub(crate) fn save(data: &Path, name: &str, record: &impl Serialize) -> io::Result<()> {
     let file = checksum::with_checksum(&serde_json::to_vec(record)?);
     let mut draft = tempfile::Builder::new().suffix(".draft").tempfile_in(data)?;
     io::copy(&mut file.reader(), &mut draft)?;
     draft.as_file().sync_all()?;
-    draft.persist(data.join(RECORD_FILE))?;
+    draft.persist(data.join(name))?;
     File::open(data)?.sync_all()
 }

@@ -35,7 +35,9 @@ impl Default for Queue {
 impl Archive {
     /// Succeeds once the match's objects are safe.
     pub(crate) async fn ingest(&self, ended: Ended<Blob>) -> Result<()> {
-        self.submit(Request::Archive(Box::new(ended))).await
+        self.submit(Request::Archive(Box::new(ended))).await?;
+        self.save_heads().await;
+        Ok(())
     }
 
     /// Succeeds once this object is safe.

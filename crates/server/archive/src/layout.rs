@@ -13,6 +13,7 @@
 //! cells/<cell>/mark                            in a bucket: what tells it from another
 //! cells/<cell>/marks/<cluster>                 in a folder: whose it is
 //! cells/<cell>/foundings/<number>              one for each time that the cell was founded
+//! cells/<cell>/feed-heads                      in a bucket: where a closed cell's streams end
 //! cells/<cell>/tokens/<number>                 left by a host to find out who shares its store
 //! witness/<cell>/<founding>/<host>             in a bucket: how far that host's disk has come
 //! ```
@@ -105,6 +106,10 @@ pub fn marks_path(cell: CellId) -> String {
 
 pub fn foundings_path(cell: CellId) -> String {
     format!("{CELLS}/{cell}/foundings")
+}
+
+pub fn heads_path(cell: CellId) -> String {
+    format!("{CELLS}/{cell}/feed-heads")
 }
 
 pub fn tokens_path(cell: CellId) -> String {

@@ -46,6 +46,7 @@ mod monitor;
 mod pacer;
 mod page;
 mod read_back;
+mod saved_heads;
 mod saves;
 mod scrub;
 mod set_aside;
@@ -101,7 +102,7 @@ impl Archive {
         let set_aside = set_aside::SetAside::new(&home);
         let identity = identity::Identity::new(&store, home, retention);
         let (index, gaps, bookmarks, ingest, monitor, clock, obstacle) = Default::default();
-        let feed = heads::Knowledge::new(identity.moves());
+        let feed = heads::Knowledge::new(&identity.home, identity.moves());
         let small_reads = tokio::sync::Semaphore::new(ironfield_core_archive::FETCHES_MAX);
         Archive {
             store,
@@ -140,6 +141,7 @@ impl Archive {
             self.keep_identifying(cell),
             self.keep_ingesting(cell),
             self.keep_looking_at_feed(cell),
+            self.keep_saving_heads(),
             self.keep_indexing(cell),
             self.keep_monitoring(cell),
             self.keep_watching_folder(),

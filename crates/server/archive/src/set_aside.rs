@@ -13,8 +13,10 @@ use ironfield_protocol::format::Format;
 use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
+use tokio::sync::Semaphore;
 
 const FOLDER: &str = "unarchived";
 const THREADS: usize = 2;
@@ -27,11 +29,18 @@ pub struct SetAside {
     disk: Watchdog,
     /// The files here that another machine has taken too.
     shared: Mutex<BTreeSet<Name>>,
+    /// All the files that are known to be here.
+    waiting: Mutex<BTreeSet<Name>>,
 }
 
 impl SetAside {
     pub fn new(home: &Home) -> SetAside {
-        SetAside { data: home.data.clone(), disk: Watchdog::new(THREADS), shared: Mutex::default() }
+        let (shared, waiting) = Default::default();
+        SetAside { data: home.data.clone(), disk: Watchdog::new(THREADS), shared, waiting }
+    }
+
+    fn waiting(&self) -> MutexGuard<'_, BTreeSet<Name>> {
+        self.waiting.lock().expect("no holder panics")
     }
 
     fn shared(&self) -> MutexGuard<'_, BTreeSet<Name>> {
@@ -40,8 +49,47 @@ impl SetAside {
 }
 
 impl Archive {
+    /// Archives attachments that have no other copy, in one of these `slots`. They are set aside meanwhile, since a
+    /// silent archive looks at first like a sound one.
+    pub async fn attach_only_copies(
+        &self,
+        cell: &impl Cell,
+        files: &[Attached],
+        slots: &Semaphore,
+    ) -> Result<()> {
+        let mut attaching = pin!(async {
+            let _slot = slots.acquire().await?;
+            self.attach_in_order(files).await
+        });
+        let mut setting_aside = pin!(async {
+            if let Err(error) = self.set_aside(cell, files).await {
+                let (id, error) =
+                    (files.first().and_then(|it| it.name.match_id()), format!("{error:#}"));
+                tracing::warn!(
+                    id = id.map(display),
+                    error,
+                    "cannot set a divergence's evidence aside"
+                );
+            }
+        });
+        tokio::select! {
+            () = &mut setting_aside => attaching.await,
+            outcome = &mut attaching => {
+                if outcome.is_err() {
+                    setting_aside.await;
+                }
+                outcome
+            }
+        }
+    }
+
+    /// Whether this host's data directory has attachments that the archive may lack.
+    pub fn has_set_aside(&self) -> bool {
+        !self.set_aside.waiting().is_empty()
+    }
+
     /// Has these attachments archived later, though this host stops. It takes format 3 to outlast its disk too.
-    pub async fn set_aside(&self, cell: &impl Cell, files: &[Attached]) -> Result<()> {
+    async fn set_aside(&self, cell: &impl Cell, files: &[Attached]) -> Result<()> {
         if files.iter().all(|it| self.set_aside.shared().contains(&it.name)) {
             return Ok(());
         }
@@ -75,7 +123,9 @@ impl Archive {
             }
             None => folder.create(name, &file, 0),
         };
-        self.aside(size, keep).await
+        self.aside(size, keep).await?;
+        self.set_aside.waiting().insert(name);
+        Ok(())
     }
 
     pub(crate) async fn keep_offering_what_is_set_aside(&self) {
@@ -91,7 +141,9 @@ impl Archive {
         let list = |folder: &Folder| -> io::Result<Vec<_>> {
             folder.partitions(&[])?.into_iter().map(|it| folder.list(it)).collect()
         };
-        let mut names = self.aside(0, list).await?.concat();
+        let found = self.aside(0, list).await?.concat();
+        self.set_aside.waiting().extend(found);
+        let mut names = Vec::from_iter(self.set_aside.waiting().clone());
         // A state's bytes go first, so that one which is listed can be downloaded.
         names.sort_by_key(|name| !matches!(name, Name::Attachment(.., Attachment::State(_))));
         for name in names {
@@ -102,6 +154,7 @@ impl Archive {
             }
             self.aside(0, move |folder| folder.delete(name)).await?;
             self.set_aside.shared().remove(&name);
+            self.set_aside.waiting().remove(&name);
         }
         Ok(())
     }

@@ -45,6 +45,9 @@ pub struct NodeReport {
     /// The hosts whose API did not answer this node's latest call.
     #[serde(default, with = "OptionalSince::<3>")]
     pub unanswering_apis: Vec<NodeId>,
+    /// Whether its data directory is known to have evidence of a divergence, which the archive may lack.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub has_unarchived_evidence: bool,
 }
 
 impl NodeReport {
@@ -129,6 +132,10 @@ impl Rpc for GetReport {
             is_leaving: node.is_leaving(),
             load: node.own_load(),
             archive_problem,
+            has_unarchived_evidence: node
+                .host
+                .as_ref()
+                .is_some_and(|it| it.archive.has_set_aside()),
             unix_s: Some(now),
             keys: node.keys.summary(),
             clashes: node.membership.clashes(),

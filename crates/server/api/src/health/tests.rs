@@ -76,6 +76,7 @@ fn sound_cell() -> Evidence {
             is_leaving: false,
             load: Load::default(),
             archive_problem: None,
+            has_unarchived_evidence: false,
             clashes: Vec::new(),
             unlisted: None,
         }

@@ -114,7 +114,7 @@ impl Archive {
         (saved.comparers, saved.restore) = (state.comparers.clone(), state.own.restore);
         // A host must start on a full disk too. Each round of asking tries again.
         let data = &self.identity.home.data;
-        if save(data, &saved).is_err() {
+        if save(data, super::RECORD_FILE, &saved).is_err() {
             return leave_reminder(data, is_old);
         }
         clear_reminders(data);

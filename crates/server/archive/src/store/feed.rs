@@ -4,13 +4,14 @@ use super::{Standing, Store};
 use crate::bookmarks::BOOKMARKS;
 use crate::folder::Folder;
 use crate::layout::{self, BATCHES_PER_SHELF, FEED, Partition};
-use crate::{Name, Result};
+use crate::saved_heads::HeadsFile;
+use crate::{Name, Result, checksum, streaming};
 use anyhow::ensure;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ironfield_core_archive::{Head, Heads, Positions, Stream};
 use ironfield_protocol::CellId;
-use object_store::{ObjectMeta, ObjectStore};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -108,6 +109,19 @@ impl Store {
         let heads = stream::iter(streams.clone()).map(|stream| self.head_of(stream));
         let heads: Vec<_> = heads.buffer_unordered(LISTINGS_AT_ONCE).try_collect().await?;
         Ok(Heads(heads.into_iter().flatten().collect()))
+    }
+
+    pub(crate) async fn leave_heads(&self, heads: &HeadsFile) -> Result<()> {
+        let file = streaming::whole(checksum::with_checksum(&serde_json::to_vec(heads)?)).await?;
+        self.bucket()?.replace(&layout::heads_path(self.cell).into(), file).await
+    }
+
+    /// Where the streams ended when that cell was closed. There are none if it never was, or if the record is damaged.
+    pub(crate) async fn heads_left_by(&self, cell: CellId) -> Result<HeadsFile> {
+        match self.bucket()?.objects.get(&layout::heads_path(cell).into()).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(HeadsFile::default()),
+            found => Ok(checksum::decode_checked(&found?.bytes().await?).unwrap_or_default()),
+        }
     }
 
     async fn head_of(&self, stream: Stream) -> Result<Option<(Stream, Head)>> {

@@ -1,8 +1,8 @@
 //! Named bytes beside a match's replay.
 
-use crate::cell::{Cell, Host, ID, in_a_cell, results, until, version};
+use crate::cell::{Cell, Host, ID, in_a_cell, open_archive, results, until, version};
 use bytes::Bytes;
-use ironfield_server_archive::{Attachment, Lookup};
+use ironfield_server_archive::{Attached, Attachment, Lookup};
 use std::fs;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -96,4 +96,24 @@ async fn an_attachment_expires_with_its_status_and_no_sooner() {
         until("it has expired", async || are_kept() == [false; 3]).await;
     })
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_only_copy_goes_to_a_second_machine_without_waiting_for_a_silent_archive() {
+    let root = tempfile::tempdir().unwrap();
+    let cell = Cell::idle(root.path(), [0, 1, 2].map(|index| open_archive(root.path(), index, 0)));
+    let (host, slots) = (cell.host(0), tokio::sync::Semaphore::new(1));
+    let files = [Attached::new(&host, ID, STATE, "state".into()).await.unwrap()];
+    // This never sleeps, so the paused clock stands still. Its limit is only so that a broken test ends.
+    let copied = async {
+        let began = std::time::Instant::now();
+        while (0..3).filter(|&it| cell.host(it).archive().has_set_aside()).count() < 2 {
+            assert!(began.elapsed() < Duration::from_secs(40), "it is only in memory");
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        () = copied => {}
+        outcome = host.archive().attach_only_copies(&host, &files, &slots) => panic!("{outcome:?}"),
+    }
 }

@@ -218,3 +218,23 @@ async fn a_cut_off_that_missed_a_sweep_is_not_served_in_place_of_its_expired_res
     })
     .await;
 }
+
+/// A known issue. Nothing is left to show that the match had a result.
+#[tokio::test]
+#[should_panic(expected = "it is served as cut off")]
+async fn a_cut_off_that_turns_up_after_its_result_has_expired_is_not_served() {
+    let root = tempfile::tempdir().unwrap();
+    let root = root.path();
+    Cell::run(root, async |cell| cell.host(0).add(12).await.unwrap()).await;
+    Cell::run_after_sweeps(root, async |cell| {
+        let is_left = |name| (0..3).any(|index| cell.host(index).path(name).exists());
+        let result = [Name::Replay(ID), Name::Status(ID)];
+        until("the result has expired", async || !result.into_iter().any(is_left)).await;
+    })
+    .await;
+    Cell::run(root, async |cell| {
+        cut(&cell.host(2), 5).await.unwrap();
+        assert_eq!(served(&cell.host(0)).await, Lookup::Absent, "it is served as cut off");
+    })
+    .await;
+}

@@ -1,6 +1,6 @@
 //! Hosts and gateways come and go, with one command at most.
 
-use crate::archive::{HASTY, follow, replay, result_of};
+use crate::archive::{HASTY, follow, plan_s3, replay, result_of, start_s3};
 use crate::archive_faults::{archive_a_match, folder};
 use crate::lab::{Lab, text, until};
 use crate::removal::grow;
@@ -220,4 +220,33 @@ fn a_lone_host_does_not_say_that_an_id_is_removed_when_a_new_host_may_have_it() 
     for request in ["POST /v1/nodes/4", "GET /v1/nodes/4", "GET /v1/nodes/5"] {
         assert_eq!(lab.api(1).call(&format!("{request}/decommission")).status, 503, "{request}");
     }
+}
+
+#[test]
+fn a_host_is_not_removed_while_it_has_evidence_that_the_archive_lacks() {
+    let flags = format!("{HASTY} --archive s3://bucket");
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let _s3 = start_s3(&lab, address);
+    let mut lab = lab.with_cell(&flags);
+    crate::upgrades::await_format(&lab, 1..=3, Format::NEWEST);
+    lab.plan(4, "host", &format!("{flags} {}", lab.as_peer(1)));
+    lab.start(4);
+    lab.await_members(1, 4);
+    let state = crate::desyncs::leave_evidence_aside(&lab, 4, 0, "s3/bucket");
+    // It looks for what it has set aside as it starts.
+    lab.kill(4);
+    lab.start(4);
+    until("the request is taken", || {
+        let answer = lab.api(1).try_send("POST /v1/nodes/4/decommission", None, vec![]);
+        answer.filter(|it| it.status < 300)
+    });
+    until("only the evidence keeps the host", || {
+        let progress: Decommission = lab.api(1).try_get("/v1/nodes/4/decommission")?;
+        assert_eq!(progress.state, DecommissionState::Leaving);
+        progress.waits_for.filter(|it| it.contains("evidence"))
+    });
+    std::fs::remove_dir(&state).unwrap();
+    lab.await_error(4, "has been removed");
+    assert!(state.is_file());
 }

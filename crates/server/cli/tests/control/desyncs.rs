@@ -12,6 +12,8 @@ use ironfield_protocol::api::{DivergenceReport, MatchStatus, ProblemCode};
 use ironfield_protocol::{Agreement, MatchId};
 use serde_json::json;
 use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
 
 /// Waits for both sides' parts and states, and checks that they show the corruption of turn 0.
 fn check_postmortem(api: &Api, id: MatchId) {
@@ -100,4 +102,32 @@ fn the_evidence_of_an_ended_match_outlasts_its_leader_in_an_outage_of_the_archiv
         check_postmortem(&lab.api(leader), id);
         until("nothing waits any more", || waiting().next().is_none().then_some(()));
     }
+}
+
+/// Archives a duel that has diverged, and leaves one of its states as an outage does: only in what `host` has set
+/// aside. A directory takes its place among the files in `archive`. Returns that directory's path.
+pub fn leave_evidence_aside(lab: &Lab, host: u32, cell: u16, archive: &str) -> PathBuf {
+    let (api, archive) = (lab.api(host), lab.path(archive));
+    let spec = json!({ "seats": 2, "turn_hz": 50, "setup": setup(1_500_000) });
+    let created = api.create("duel", json!({ "spec": spec, "cell": cell }));
+    let (id, players) = (created.status.id, created.passes.iter().zip([true, false]));
+    let play = |(pass, is_sound)| std::thread::spawn(sit(pass, Options::default(), is_sound));
+    let players = Vec::from_iter(players.map(play));
+    check_postmortem(&api, id);
+    post(&api, id, "end", None, json!({})).bytes();
+    players.into_iter().for_each(|player| drop(player.join().unwrap()));
+    api.status_once(id, |status| status.replicas.is_empty());
+    let aside = |host: &u32| lab.path(&format!("data-{host}/unarchived"));
+    let is_clear = |host| disk::files(&aside(host).join("replays")).is_empty();
+    until("nothing waits any more", || lab.servers.keys().all(is_clear).then_some(()));
+
+    let is_state = |it: &PathBuf| it.to_string_lossy().contains(".state-");
+    let state = disk::files(&archive).into_iter().find(is_state).unwrap();
+    let (draft, kept) =
+        (lab.path("draft"), aside(&host).join(state.strip_prefix(&archive).unwrap()));
+    fs::rename(&state, &draft).unwrap();
+    fs::create_dir(&state).unwrap();
+    fs::create_dir_all(kept.parent().unwrap()).unwrap();
+    fs::rename(draft, kept).unwrap();
+    state
 }

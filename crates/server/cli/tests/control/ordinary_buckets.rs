@@ -203,7 +203,6 @@ fn cell_without_a_last_batch() -> (Lab, Seaweed) {
 }
 
 #[test]
-#[should_panic(expected = "the cursor passed a missing batch")]
 fn the_last_batch_of_a_stream_is_still_missed_after_a_restart_of_every_host() {
     let (mut lab, _bucket) = cell_without_a_last_batch();
     (1..=3).for_each(|host| lab.kill(host));

@@ -1,7 +1,9 @@
 //! Retiring a cell by the runbook, and every short cut that would lose a replay or a result.
 
+use crate::archive::{HASTY, plan_s3, start_s3};
 use crate::archive_faults::{folder, objects};
 use crate::cells::{await_cells, init, join, start_etcd};
+use crate::desyncs::leave_evidence_aside;
 use crate::lab::{Lab, text, until};
 use crate::openapi::Api;
 use crate::search::{Page, labels};
@@ -339,4 +341,44 @@ fn a_cell_is_not_closed_while_its_readers_wait_for_a_missing_batch() {
         text(&lab.run(21, "admin health")).contains("cannot find batches").then_some(())
     });
     assert_refused(&lab, "admin close-cell 2", "feed");
+}
+
+#[test]
+fn a_cell_is_not_closed_while_a_host_has_evidence_that_the_archive_lacks() {
+    let (lab, _etcd) = two_cells("--archive archive");
+    let state = leave_evidence_aside(&lab, 21, 2, "archive");
+    until("the evidence keeps the cell open", || {
+        text(&lab.run(11, "admin close-cell 2")).contains("evidence").then_some(())
+    });
+    assert_refused(&lab, "admin close-cell 2", "may not be stopped yet");
+    std::fs::remove_dir(&state).unwrap();
+    close(&lab);
+    assert!(state.is_file());
+}
+
+#[test]
+fn an_heir_misses_a_last_batch_that_vanished_before_anybody_read_it() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
+    let _servers = (start_s3(&lab, address), start_etcd(&lab, "etcd", ports));
+    for id in [11, 12, 13].into_iter().chain(LEAVING) {
+        let cell = format!("--etcd http://{} --cell {}", ports[0], id / 10);
+        lab.plan(id, "host", &format!("{cell} {HASTY} --archive s3://bucket"));
+        lab.start(id);
+    }
+    init(&lab, 11);
+    [11, 12, 21, 22, 23].into_iter().for_each(|id| await_cells(&lab, id, 2));
+    let id = lab.api(21).create("last", json!({ "cell": 2 })).status.id;
+    lab.api(21).call(&format!("POST /v1/matches/{id}/end")).bytes();
+    close_and_stop(&mut lab);
+    std::fs::rename(lab.path("s3/bucket/feed/2"), lab.path("lost")).unwrap();
+    lab.run_ok(11, "admin retire-cell 2");
+    until("health names the batch", || {
+        let page = lab.api(12).try_get::<FeedPage>("/v1/feed?cell=2");
+        assert!(page.is_none(), "the cursor passed a missing batch");
+        text(&lab.run(11, "admin health")).contains("cannot find batches").then_some(())
+    });
+    std::fs::rename(lab.path("lost"), lab.path("s3/bucket/feed/2")).unwrap();
+    assert!(feed(&lab, "cell=2").0.contains(&id));
 }
