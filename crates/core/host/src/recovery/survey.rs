@@ -186,6 +186,7 @@ impl Survey {
         for (&host, answer) in &mut self.answers {
             if answer.is_refused(host, &caveats) {
                 (answer.holding, answer.damage) = (None, Some(Extent::UNKNOWN));
+                answer.sound_since.clear();
             }
         }
     }

@@ -185,3 +185,14 @@ fn the_log_of_a_host_that_was_passed_over_counts_only_once_it_has_rejoined() {
         assert_eq!(survey.best().unwrap().holder, NodeId(holder));
     }
 }
+
+/// Its host had been wiped before it was invited, which says nothing of what the log that is set aside may have had.
+#[test]
+fn a_log_that_is_set_aside_counts_as_lost_though_its_host_is_past_an_older_doubt() {
+    let caveats = Caveats { hold_from: 3, passed_over: [(NodeId(3), 3)].into() };
+    let in_doubt = Answer { damage: Some(Extent::UNKNOWN), ..wiped() };
+    let returned = Answer { sound_since: vec![invited()], ..rebooted() };
+    let mut survey = survey([Answer { caveats, ..current() }, in_doubt, returned]);
+    survey.set_aside_refused_logs();
+    assert!(survey.may_lack_a_committed_entry());
+}
