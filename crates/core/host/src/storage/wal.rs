@@ -441,7 +441,7 @@ impl Wal {
     /// Writes the tombstone of this host's replica of a group.
     pub fn add_tombstone(&mut self, now: Time, group: GroupId, tombstone: Tombstone) {
         self.notes.tombstones.entry(group).or_default().merge(tombstone);
-        self.note(Note::Tombstone(group, tombstone));
+        self.put_with_summary(&Record::Note(Note::Tombstone(group, tombstone)));
         self.note_host();
         self.tombstones.get_or_insert((self.issued + 1, now));
     }
@@ -453,7 +453,7 @@ impl Wal {
         self.repeat_doubt();
         self.add_tombstones(now, disbanded);
         for (group, tombstone) in self.notes.tombstones.clone() {
-            self.note(Note::Tombstone(group, tombstone));
+            self.put_with_summary(&Record::Note(Note::Tombstone(group, tombstone)));
         }
     }
 

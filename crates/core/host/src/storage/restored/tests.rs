@@ -5,6 +5,7 @@ use crate::interface::Effect;
 use crate::outbox::Outbox;
 use crate::raft::log::{Body, Checkpoint, Image};
 use crate::raft::members::{Change, Members};
+use crate::recovery::answer::Tombstone;
 use crate::recovery::damage::Pieces;
 use crate::storage::wal::{Stored, Wal, contents};
 use ironfield_protocol::{NodeId, Time};
@@ -307,4 +308,18 @@ fn segments_are_noted_and_a_format_that_is_too_new_is_refused() {
     assert!(restored.segments.contains(&id) && restored.check(Format::FIRST).is_ok());
     restored.adopted(Format::REHEARSAL);
     assert!(restored.check(Format::FIRST).is_err());
+}
+
+/// Without it the host would pass for a voter that had never saved anything.
+#[test]
+fn a_dropped_replicas_tombstone_outlives_damage_to_its_batch() {
+    let (mut disk, tombstone) = (Disk::with_entries_to(2), Tombstone { at: at(2, 2), term: 2 });
+    disk.wal.forget(GROUP);
+    disk.wal.add_tombstone(Time::ZERO, GROUP, tombstone);
+    disk.flush();
+    assert_eq!(disk.without(&[3]).notes.notes.tombstone(GROUP), Some(tombstone));
+    disk.batches.clear();
+    disk.wal.renew_tombstones(Time::ZERO, Vec::new());
+    disk.flush();
+    assert_eq!(disk.without(&[0]).notes.notes.tombstone(GROUP), Some(tombstone));
 }
