@@ -111,7 +111,8 @@ pub struct Disk {
     pub common_backup: Option<Files>,
     /// The restart marker. It is in the machine's memory, so no backup has it.
     pub marker: Option<Marker>,
-    /// Whether the first run since the machine booted had no log. Its marker may then require nothing of a backup.
+    /// Whether the first run since the machine booted had no log, and no replica has saved anything since. Its marker
+    /// may then require nothing of a backup.
     pub has_booted_blank: bool,
     /// The files and the marker that the host left behind when it moved to another machine.
     left_behind: Option<(Files, Option<Marker>)>,
