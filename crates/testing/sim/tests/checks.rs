@@ -71,8 +71,8 @@ fn players_who_were_behind_at_a_power_cut_play_on_though_one_is_gone() {
 fn a_decided_match_ends_after_a_power_cut_from_which_its_last_player_never_returns() {
     let tally = sweep(3, 3, |cell, _| {
         let plan = &mut cell.matches[0];
-        (plan.players, plan.policy.finish_timeout_s) =
-            (vec![Behaviour::Cued, Behaviour::Deserting], 0);
+        plan.players = vec![Behaviour::Cued, Behaviour::Silent, Behaviour::Deserting];
+        plan.spec.seats = 3;
         plan.steps = vec![(ms(3000), Cue(Seat(0), Move::Finish)), (ms(3000), Decide)];
         cell.faults = vec![fault(5000, Fault::PowerCutOfAll, LEADER, 500)];
     });
