@@ -257,23 +257,6 @@ test("a substitute answers neither for its forerunner's drop nor for its no-show
   assert.deepEqual(ruleOn([startedWith(0), second("joined")], noShow).both, [[], []]);
 });
 
-test("the substitute of a lagging player has its time to come, though the seat is dropped", () => {
-  const lagging = (...seats: number[]) => ({ kind: "lagging", seats });
-  const two = { occupants: [occupant(null, "substituted"), occupant(2, null)] };
-  const rule = (then: number[], timeoutS?: number) =>
-    ruleOn([startedWith(0, 1), lagging(1), lagging(...then), second("dropped")], two, [], timeoutS);
-  assert.deepEqual(rule([0, 1]).both, [[true], []]);
-  assert.deepEqual(rule([]).both, [[], [1]]);
-  const plays = [startedWith(0, 1), lagging(1), second("input"), second("dropped")];
-  assert.deepEqual(ruleOn(plays, two).both, [[], [1]]);
-  const stops = [...plays.slice(0, 3), [], [], [], [], second("dropped")];
-  const from = (turn: number) => ({ occupants: [two.occupants[0], occupant(turn, null)] });
-  assert.deepEqual(ruleOn([...plays.slice(0, 2), second("dropped")], from(1)).both, [[], []]);
-  assert.deepEqual(ruleOn(stops, from(3)).both, [[], []]);
-  assert.deepEqual(ruleOn(stops, from(6)).both, [[true], []]);
-  assert.deepEqual(rule([0, 1], 1).both, [[true], [1]]);
-});
-
 test("a removal does not excuse a player whose exit was settled", () => {
   const rule = (exit: string | null) =>
     ruleOn([startedWith(0, 1), second("left")], {

@@ -4,9 +4,6 @@ import type { MatchResult, Occupant } from "./result.js";
 import type { MatchSpec } from "./spec.js";
 import type { Turn } from "./turn.js";
 
-/** A lagging player whose last input is no older than this when it is replaced was still playing. */
-const PLAYING_WITHIN_S = 3;
-
 /** Who would be a quitter, if the game was never decided. */
 interface Absences {
   /**
@@ -24,6 +21,14 @@ interface Absences {
   unrelieved: Set<Occupant>;
   /** The seats that left without ever being in play. */
   leftUnplayed: Set<number>;
+}
+
+/** Who answers for an empty seat. */
+interface Blame {
+  /** The occupant's forerunners who were quitters or no-shows already when they were replaced. */
+  absentees: Occupant[];
+  /** Whether the occupant itself does. */
+  isOwn: boolean;
 }
 
 /** The occupant who had the seat at `turn`, unless that is the last. */
@@ -50,38 +55,39 @@ export function findAbsences(
   const replaced = new Map<Occupant, number>();
   let [playing, goneAt, ending] = [new Set<number>(), new Map<number, number>(), 0];
   const droppedAt = new Map<number, number>();
-  /** For each seat that lags, or did so until it was dropped, since when it sends no input, and has stopped playing. */
-  const laggingFrom = new Map<number, { quiet: number; stopped: number }>();
+  /** The last turn with an input of each seat, or that put it in play. */
+  const seenAt = new Map<number, number>();
   const [played, left, leftBeforeStart] = [new Set<number>(), new Set<number>(), new Set<number>()];
-  const isDue = (substitute: Occupant, turn: number): boolean =>
-    (substitute.fromTurn ?? 0) + spec.startTimeoutS * spec.turnHz <= turn;
-  /** If the seat was already empty when `player` took it as a substitute, the one who left it so. */
-  const absenteeOf = (
-    seat: number,
-    player: Occupant,
-    sign: "quiet" | "stopped",
-  ): Occupant | undefined => {
-    const all = result.seats[seat]!.occupants;
-    const gone = goneAt.has(seat)
-      ? Math.min(laggingFrom.get(seat)?.[sign] ?? Infinity, goneAt.get(seat)!)
-      : undefined;
-    let absentee: Occupant | undefined;
-    for (let at = all.indexOf(player) - 1; all[at]?.exit === "substituted"; at--) {
-      const isNoShow = all[at]!.noShow && !played.has(seat);
-      if (gone === undefined ? isNoShow : gone < (all[at + 1]!.fromTurn ?? 0)) absentee = all[at];
+  /**
+   * Says which of a seat's occupants, up to the one at `place`, answer for its being empty at `turn`.
+   *
+   * `lagging` has no part in that. It looks the same for a slow game as for one that has gone, and after a
+   * pause it may be about either side of a reissue.
+   */
+  const blame = (seat: number, place: number, turn: number, hasLeft: boolean): Blame => {
+    const [all, gone] = [result.seats[seat]!.occupants, goneAt.get(seat)];
+    const isSubstitute = (at: number): boolean => at > 0 && all[at - 1]!.exit === "substituted";
+    /** Whether this occupant is a substitute that has not come, and at `now` still has time to. */
+    const isAwaited = (at: number, now: number): boolean => {
+      const from = isSubstitute(at) ? all[at]!.fromTurn : null;
+      if (from === null || (seenAt.get(seat) ?? -1) >= from) return false;
+      return now < from + spec.startTimeoutS * spec.turnHz;
+    };
+    const absentees: Occupant[] = [];
+    for (let next = place; isSubstitute(next); next--) {
+      const [forerunner, until] = [all[next - 1]!, all[next]!.fromTurn ?? 0];
+      const isNoShow = forerunner.noShow && !played.has(seat);
+      if (gone === undefined ? isNoShow : gone < until && !isAwaited(next - 1, until)) {
+        absentees.push(forerunner);
+      }
     }
-    return absentee;
+    // One that leaves a seat for which nobody else answers has given up its time to come.
+    return { absentees, isOwn: !isAwaited(place, turn) || (hasLeft && absentees.length === 0) };
   };
   for (const { number, items } of turns) {
     for (const item of items) {
-      if (item.kind !== "input" || !laggingFrom.has(item.seat)) continue;
-      laggingFrom.set(item.seat, {
-        quiet: number,
-        stopped: number + PLAYING_WITHIN_S * spec.turnHz,
-      });
-    }
-    for (const item of items) {
-      if (item.kind === "started") {
+      if (item.kind === "input") seenAt.set(item.seat, number);
+      else if (item.kind === "started") {
         for (const [seat, gone] of goneAt) {
           if (left.has(seat) && gone <= forgedAt) leftBeforeStart.add(seat);
         }
@@ -89,35 +95,29 @@ export function findAbsences(
         for (const seat of played) if (!left.has(seat)) played.delete(seat);
         for (const seat of playing) played.add(seat);
         replaced.clear();
-        laggingFrom.clear();
-      } else if (item.kind === "lagging") {
-        for (const seat of playing) if (!item.seats.includes(seat)) laggingFrom.delete(seat);
-        // It may have gone before this turn, in a pause in which it was also reissued.
-        for (const seat of item.seats)
-          if (!laggingFrom.has(seat))
-            laggingFrom.set(seat, { quiet: Math.max(number - 1, 0), stopped: number });
+        for (const seat of playing) seenAt.set(seat, number);
       } else if (item.kind === "ending") ending = number;
       else if (item.kind === "joined") {
         playing.add(item.seat);
         played.add(item.seat);
         goneAt.delete(item.seat);
-        laggingFrom.delete(item.seat);
+        seenAt.set(item.seat, number);
       } else if (item.kind === "assigned") {
-        const [former, gone] = [
-          formerOccupant(result, item.seat, number - 1),
-          goneAt.get(item.seat),
-        ];
-        const absentee = former && absenteeOf(item.seat, former, "stopped");
-        if (absentee) unrelieved.add(absentee);
-        if (former && absenteeOf(item.seat, former, "quiet") && !isDue(former, number))
-          excused.add(former);
-        for (const player of [absentee, former]) {
-          if (player && gone !== undefined) replaced.set(player, gone);
+        const [all, gone] = [result.seats[item.seat]?.occupants ?? [], goneAt.get(item.seat)];
+        const place = all.findIndex(
+          (it, at) => it.exit !== "substituted" && all[at + 1]?.fromTurn === number,
+        );
+        const former = all[place];
+        if (former) {
+          const { absentees, isOwn } = blame(item.seat, place, number, former.exit === "left");
+          if (!isOwn) excused.add(former);
+          for (const player of absentees) unrelieved.add(player);
+          for (const player of [...absentees, former]) {
+            if (gone !== undefined) replaced.set(player, gone);
+          }
         }
         for (const seats of [goneAt, played, left, leftBeforeStart]) seats.delete(item.seat);
-        laggingFrom.delete(item.seat);
       } else if (item.kind === "left" || item.kind === "dropped") {
-        if (item.kind === "left" && playing.has(item.seat)) laggingFrom.delete(item.seat);
         if (playing.delete(item.seat)) goneAt.set(item.seat, number);
         if (item.kind === "dropped") droppedAt.set(item.seat, number);
         else left.add(item.seat);
@@ -133,11 +133,9 @@ export function findAbsences(
     turn <= forgedAt && (turn < last || (playing.size > 0 && droppedAt.get(seat) === turn));
   goneAt = new Map([...goneAt].filter(hasQuit));
   for (const [seat, { player, occupants = [] }] of result.seats.entries()) {
-    const occupant = occupants.at(-1);
-    const absentee = occupant && absenteeOf(seat, occupant, "stopped");
-    if (absentee) unrelieved.add(absentee);
-    const relieved = occupant && absenteeOf(seat, occupant, "quiet");
-    if (goneAt.has(seat) && (!relieved || isDue(occupant, ending))) quitters.add(seat);
+    const { absentees, isOwn } = blame(seat, occupants.length - 1, ending, left.has(seat));
+    for (const absentee of absentees) unrelieved.add(absentee);
+    if (goneAt.has(seat) && isOwn) quitters.add(seat);
     // Only a log that named its players has said whom an official removed.
     if (leftBeforeStart.has(seat) && player != null) quitters.add(seat);
   }

@@ -1,6 +1,6 @@
 use ironfield_client::{AdjudicationError, FormerOccupant, Game, Ruling, adjudicate};
 use ironfield_protocol::replay::{Header, Replay};
-use ironfield_protocol::turn::{Divergence, EndReason, Event, Input, Turn, TurnWriter};
+use ironfield_protocol::turn::{Divergence, EndReason, Event, Turn, TurnWriter};
 use ironfield_protocol::{
     Digest, Exit, MatchResult, MatchSpec, Occupant, Outcome, Remarks, Seat, SeatResult, SeatSet,
     StateHash, WonSnapshot,
@@ -391,49 +391,6 @@ fn a_substitute_does_not_answer_for_its_forerunners_drop() {
     let backfill = [Event::Left { seat }, Event::Assigned { seat, data: vec![] }];
     let three = [substituted, (Some(2), Some(Exit::Dropped)), (Some(3), None)];
     assert_eq!(rule(8, &backfill, &three), (vec![true, false], false));
-}
-
-#[test]
-fn the_substitute_of_a_lagging_player_has_its_time_to_come_though_the_seat_is_dropped() {
-    let lagging = |seats| Event::Lagging { seats: SeatSet::from_bits(seats) };
-    let rule = |turns, then| {
-        let started = Event::Started { present: SeatSet::all(2) };
-        let events = [started, lagging(0b10), lagging(then), Event::Dropped { seat: Seat(1) }];
-        let all = [(None, Some(Exit::Substituted)), (Some(2), None)];
-        let replay = occupied(replay(played(turns, &events, &[]), [None; 2]), &all, |_| {});
-        forfeits(adjudicate(&replay, |_: &Idle| None).unwrap())
-    };
-    assert_eq!(rule(8, 0b11), (vec![true], false));
-    assert_eq!(rule(8, 0), (vec![], true), "it came, and went");
-    assert_eq!(rule(700, 0b11), (vec![true], true), "it has had its time to come");
-}
-
-#[test]
-fn a_player_who_lags_but_plays_does_not_forfeit_for_its_substitute() {
-    let (seat, seats) = (Seat(1), SeatSet::from_bits(0b10));
-    let started = Event::Started { present: SeatSet::all(2) };
-    let rule = |input_at, reissued_at| {
-        let mut events = vec![started.clone(), Event::Lagging { seats }];
-        events.resize(100, Event::SnapshotDue);
-        events.push(Event::Dropped { seat });
-        let mut log = replay([], [None; 2]);
-        for (number, event) in (0..).zip(played(108, &events, &[])) {
-            let mut bytes = Vec::new();
-            let mut turn = TurnWriter::new(&mut bytes, number);
-            turn.event(event);
-            if number == input_at {
-                turn.input(Input { seat, seq: 1, payload: b"late" });
-            }
-            turn.finish(log.link());
-            log.push(&bytes).unwrap();
-        }
-        let all = [(None, Some(Exit::Substituted)), (Some(reissued_at), None)];
-        forfeits(adjudicate(&occupied(log, &all, |_| {}), |_: &Idle| None).unwrap())
-    };
-    assert_eq!(rule(2, 3), (vec![], false), "its substitute has its time to come");
-    assert_eq!(rule(2, 60), (vec![true], false), "it had stopped playing");
-    assert_eq!(rule(0, 1), (vec![], false), "it went in the pause in which it was replaced");
-    assert_eq!(rule(70, 60), (vec![], true), "the substitute came, and went");
 }
 
 #[test]

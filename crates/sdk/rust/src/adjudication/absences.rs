@@ -1,16 +1,12 @@
 //! Finds out which players went from a match, or never came, while it went on without them.
 
-use super::former_occupant;
 use ironfield_protocol::replay::Replay;
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{Exit, MatchResult, Seat, SeatSet, TurnNumber};
+use ironfield_protocol::{Exit, MatchResult, Occupant, Seat, SeatSet, TurnNumber};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A player, as its seat and its place among that seat's occupants.
 type Player = (Seat, usize);
-
-/// A lagging player whose last input is no older than this when it is replaced was still playing.
-const PLAYING_WITHIN_S: TurnNumber = 3;
 
 /// Who would be a quitter, if the game was never decided.
 #[derive(Default)]
@@ -38,56 +34,42 @@ impl Absences {
         let (mut found, mut replaced) = (Absences::default(), Vec::new());
         let (mut playing, mut gone_at, mut ending) = (SeatSet::EMPTY, BTreeMap::new(), 0);
         let [mut played, mut left, mut left_before_start] = [SeatSet::EMPTY; 3];
-        // For each seat that lags, or did so until it was dropped, two turns. A substitute that comes after the first
-        // has its time to come. If it comes after the second, its forerunner had also stopped playing.
-        let mut lagging_from: BTreeMap<Seat, [TurnNumber; 2]> = BTreeMap::new();
-        let playing_within = PLAYING_WITHIN_S * TurnNumber::from(spec.turn_hz);
-        let absentees = |player, gone: Option<TurnNumber>, lag: Option<[TurnNumber; 2]>, played| {
-            let since = lag.unwrap_or([TurnNumber::MAX; 2]);
-            since.map(|since| absentee(result, player, gone.map(|it| it.min(since)), played))
-        };
+        // The last turn that shows somebody in each seat.
+        let mut seen_at: BTreeMap<Seat, TurnNumber> = BTreeMap::new();
         for turn in replay.turns() {
             let now = turn.number();
-            for input in turn.inputs() {
-                lagging_from.entry(input.seat).and_modify(|it| *it = [now, now + playing_within]);
-            }
+            seen_at.extend(turn.inputs().map(|input| (input.seat, now)));
             for event in turn.events() {
                 if let Event::Left { seat } = event {
                     left.insert(seat);
-                    lagging_from.retain(|&it, _| it != seat || !playing.contains(seat));
                 }
                 match event {
-                    Event::Lagging { seats } => {
-                        lagging_from.retain(|&it, _| !(playing - seats).contains(it));
-                        // It may have gone before this turn, in a pause in which it was also reissued.
-                        let since = [now.saturating_sub(1), now];
-                        seats.iter().for_each(|it| _ = lagging_from.entry(it).or_insert(since));
-                    }
                     Event::Started { present } => {
                         gone_at.retain(|_, &mut (gone, _)| !may_be_misled(gone));
                         let gone: SeatSet = std::mem::take(&mut gone_at).into_keys().collect();
                         (playing, left_before_start) = (present, left_before_start | (gone & left));
                         played = (played & left) | present;
                         replaced.clear();
-                        lagging_from.clear();
+                        seen_at.extend(present.iter().map(|seat| (seat, now)));
                     }
                     Event::Joined { seat } => {
                         playing.insert(seat);
                         played.insert(seat);
                         gone_at.remove(&seat);
-                        lagging_from.remove(&seat);
+                        seen_at.insert(seat, now);
                     }
                     Event::Assigned { seat, .. } => {
                         let gone = gone_at.remove(&seat).map(|(gone, _)| gone);
-                        let lag = lagging_from.remove(&seat);
-                        if let Some(at) = former_occupant(result, seat, now.saturating_sub(1)) {
-                            let [relieved, absentee] = absentees((seat, at), gone, lag, played);
-                            if relieved.is_some() && !is_due(result, (seat, at), grace, now) {
+                        if let Some(occupants) = occupants_until(result, seat, now) {
+                            let (at, seen) = (occupants.len() - 1, seen_at.get(&seat).copied());
+                            let has_played = played.contains(seat);
+                            let vacancy = Vacancy { occupants, seen, gone, has_played, grace };
+                            if !vacancy.is_own(now, occupants[at].exit == Some(Exit::Left)) {
                                 found.excused.insert((seat, at));
                             }
-                            found.unrelieved.extend(absentee);
-                            for player in absentee.into_iter().chain([(seat, at)]) {
-                                replaced.extend(gone.map(|gone| (gone, player)));
+                            found.unrelieved.extend(vacancy.absentees().map(|at| (seat, at)));
+                            for at in vacancy.absentees().chain([at]) {
+                                replaced.extend(gone.map(|gone| (gone, (seat, at))));
                             }
                         }
                         for seats in [&mut played, &mut left, &mut left_before_start] {
@@ -115,10 +97,10 @@ impl Absences {
         gone_at.retain(|_, &mut gone| has_quit(gone) && !may_be_misled(gone.0));
         for (seat, said) in (0..=u8::MAX).map(Seat).zip(&result.seats) {
             let gone = gone_at.get(&seat).map(|&(gone, _)| gone);
-            let player = (seat, said.occupants.len().saturating_sub(1));
-            let [relieved, absentee] = absentees(player, gone, lagging_from.remove(&seat), played);
-            found.unrelieved.extend(absentee);
-            let is_own = relieved.is_none() || is_due(result, player, grace, ending);
+            let (seen, has_played) = (seen_at.get(&seat).copied(), played.contains(seat));
+            let vacancy = Vacancy { occupants: &said.occupants, seen, gone, has_played, grace };
+            found.unrelieved.extend(vacancy.absentees().map(|at| (seat, at)));
+            let is_own = vacancy.is_own(ending, left.contains(seat));
             // Only a log that named its players has said whom an official removed.
             if gone.is_some() && is_own || left_before_start.contains(seat) && said.player.is_some()
             {
@@ -129,24 +111,59 @@ impl Absences {
     }
 }
 
-/// If the seat was already empty when this player took it as a substitute, the one who left it so. It has been empty
-/// since the turn `gone`, or all along if it has not `played`.
-fn absentee(
-    result: &MatchResult,
-    (seat, place): Player,
-    gone: Option<TurnNumber>,
-    played: SeatSet,
-) -> Option<Player> {
-    let all = &result.seats[seat.index()].occupants;
-    let forerunners = (0..place).rev().take_while(|&at| all[at].exit == Some(Exit::Substituted));
-    let was_absent = |&at: &usize| match gone {
-        Some(_) => gone < all[at + 1].from_turn,
-        None => all[at].no_show && !played.contains(seat),
+/// Those who had the seat before it was assigned in `turn`.
+fn occupants_until(result: &MatchResult, seat: Seat, turn: TurnNumber) -> Option<&[Occupant]> {
+    let all = &result.seats.get(seat.index())?.occupants;
+    let is_assignment = |pair: &[Occupant]| {
+        pair[0].exit != Some(Exit::Substituted) && pair[1].from_turn == Some(turn)
     };
-    forerunners.filter(was_absent).last().map(|at| (seat, at))
+    Some(&all[..=all.windows(2).position(is_assignment)?])
 }
 
-/// Whether a substitute has had its `grace` by `turn`.
-fn is_due(result: &MatchResult, (seat, at): Player, grace: TurnNumber, turn: TurnNumber) -> bool {
-    result.seats[seat.index()].occupants[at].from_turn.unwrap_or(0).saturating_add(grace) <= turn
+/// Says which of a seat's occupants answer for its being empty.
+///
+/// `Lagging` has no part in that. It looks the same for a slow game as for one that has gone, and after a
+/// pause it may be about either side of a reissue.
+struct Vacancy<'a> {
+    occupants: &'a [Occupant],
+    /// The last turn with an input of the seat, or that put it in play.
+    seen: Option<TurnNumber>,
+    /// The turn in which it left or was dropped, unless it has come back.
+    gone: Option<TurnNumber>,
+    has_played: bool,
+    /// How many turns a substitute has to come.
+    grace: TurnNumber,
+}
+
+impl Vacancy<'_> {
+    fn is_substitute(&self, at: usize) -> bool {
+        self.occupants[..at].last().is_some_and(|it| it.exit == Some(Exit::Substituted))
+    }
+
+    /// Whether this occupant is a substitute that has not come, and at `turn` still has time to.
+    fn is_awaited(&self, at: usize, turn: TurnNumber) -> bool {
+        self.is_substitute(at)
+            && self.occupants[at].from_turn.is_some_and(|from| {
+                self.seen < Some(from) && turn < from.saturating_add(self.grace)
+            })
+    }
+
+    /// The last occupant's forerunners who were quitters or no-shows already when they were replaced.
+    fn absentees(&self) -> impl Iterator<Item = usize> {
+        let substitutes = (0..self.occupants.len()).rev().take_while(|&at| self.is_substitute(at));
+        substitutes.map(|next| next - 1).filter(|&at| {
+            let until = self.occupants[at + 1].from_turn.unwrap_or(0);
+            match self.gone {
+                Some(gone) => gone < until && !self.is_awaited(at, until),
+                None => self.occupants[at].no_show && !self.has_played,
+            }
+        })
+    }
+
+    /// Whether the last occupant answers for the seat at `turn`. One that leaves a seat for which nobody
+    /// else answers has given up its time to come.
+    fn is_own(&self, turn: TurnNumber, has_left: bool) -> bool {
+        !self.is_awaited(self.occupants.len().saturating_sub(1), turn)
+            || has_left && self.absentees().next().is_none()
+    }
 }
