@@ -1,5 +1,5 @@
-//! A referee for the guide's tug of war. It follows the results feed, and rules on every ranked
-//! match.
+//! A referee for the guide's tug of war. It follows each cell's results feed, and rules on every
+//! ranked match.
 //!
 //! It reads `IRONFIELD_URL` and `IRONFIELD_KEY`, and `IRONFIELD_TRUST` if the cluster has its own
 //! `trust.pem`. `docs/season.md` explains what it does.
@@ -10,6 +10,7 @@ pub mod first_match;
 
 use first_match::Tug;
 use ironfield_client::protocol::replay::{BODY_BYTES_MAX, Replay};
+use ironfield_client::protocol::turn::{EndReason, Event};
 use ironfield_client::protocol::{Agreement, CutOff, MatchId, MatchResult, Outcome, Seat};
 use ironfield_client::{Trust, adjudicate};
 use serde_json::Value;
@@ -24,7 +25,7 @@ pub struct Referee {
     url: String,
     key: String,
     /// A real referee saves these four in its database, in one transaction.
-    cursor: String,
+    cursors: BTreeMap<u16, String>,
     pub rulings: BTreeMap<MatchId, String>,
     /// The matches that were cut off and have no result, for the league to resume.
     pub cut_offs: BTreeMap<MatchId, CutOff>,
@@ -37,15 +38,29 @@ impl Referee {
         let http = reqwest::blocking::Client::builder();
         let http = http.tls_backend_preconfigured((*trust.tls()).clone()).build()?;
         let (url, key) = (url.into(), key.into());
-        let (cursor, rulings, cut_offs, withheld) = Default::default();
-        Ok(Referee { http, url, key, cursor, rulings, cut_offs, withheld })
+        let (cursors, rulings, cut_offs, withheld) = Default::default();
+        Ok(Referee { http, url, key, cursors, rulings, cut_offs, withheld })
     }
 
-    /// Rules on the next page of the feed. After an error, the next call reads that page again.
+    /// Rules on the next page of each cell's feed. After an error, the next call reads that page again.
+    /// A cell that is down holds up no other.
     pub fn read_feed(&mut self) -> Result<()> {
-        let mut earlier = self.withheld.clone();
+        let mut cluster: Value = self.get("/v1/cluster")?.json()?;
+        let (mut outcome, mut earlier) = (Ok(()), self.withheld.clone());
+        for cell in serde_json::from_value::<Vec<u16>>(cluster["cells"].take())? {
+            outcome = outcome.and(self.read_page(cell));
+        }
+        earlier.retain(|id, _| self.withheld.contains_key(id));
+        for (id, result) in earlier {
+            outcome = outcome.and(self.settle(id, result, false));
+        }
+        outcome
+    }
+
+    fn read_page(&mut self, cell: u16) -> Result<()> {
+        let cursor = self.cursors.get(&cell).map_or("", String::as_str);
         let page: Value =
-            self.get(&format!("/v1/feed?cursor={}&cut_off=true", self.cursor))?.json()?;
+            self.get(&format!("/v1/feed?cell={cell}&cursor={cursor}&cut_off=true"))?.json()?;
         let events = page["events"].as_array().ok_or("the feed has no events")?;
         for status in events.iter().filter_map(|event| event.get("status")) {
             let id = serde_json::from_value(status["id"].clone())?;
@@ -61,9 +76,8 @@ impl Referee {
                 self.settle(id, result, status["turns_lost"] == true)?;
             }
         }
-        self.cursor = page["cursor"].as_str().ok_or("the feed has no cursor")?.into();
-        earlier.retain(|id, _| self.withheld.contains_key(id));
-        earlier.into_iter().try_for_each(|(id, result)| self.settle(id, result, false))
+        self.cursors.insert(cell, page["cursor"].as_str().ok_or("the feed has no cursor")?.into());
+        Ok(())
     }
 
     fn settle(&mut self, id: MatchId, result: MatchResult, turns_lost: bool) -> Result<()> {
@@ -114,7 +128,11 @@ impl Referee {
                     Err(error) if error.status().is_some_and(|it| it == 409) => return Ok(None),
                     answer => answer?.bytes()?,
                 };
-                let ruling = adjudicate(&Replay::read(&file, BODY_BYTES_MAX)?, Tug::outcome)?;
+                let replay = Replay::read(&file, BODY_BYTES_MAX)?;
+                if was_cancelled(&replay) {
+                    return Ok(Some("void, since it was cancelled before it started".into()));
+                }
+                let ruling = adjudicate(&replay, Tug::outcome)?;
                 let [honest, mut dishonest, mut forfeits] =
                     [ruling.honest, ruling.dishonest, ruling.forfeits]
                         .map(|seats| names(seats.iter().map(|seat| seat.index()).collect()));
@@ -141,6 +159,14 @@ impl Referee {
             .send()?
             .error_for_status()
     }
+}
+
+/// Whether the backend ended the match while it was waiting for its players. Its no-shows still had time to come.
+fn was_cancelled(replay: &Replay) -> bool {
+    replay.turns().any(|turn| {
+        turn.events().any(|it| matches!(it, Event::Started { .. }))
+            && turn.events().any(|it| it == Event::Ending { reason: EndReason::Requested })
+    })
 }
 
 fn main() -> Result<()> {

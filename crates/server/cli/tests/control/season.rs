@@ -361,17 +361,26 @@ fn a_seat_whose_numbers_a_thief_had_used_up_plays_on_in_a_match_from_its_replay(
     assert!(has_pulled, "every input of the seat was refused");
 }
 
-/// A referee whose requests get these answers, in order.
+/// A referee of one cell, whose requests get these answers, in order.
 fn referee_with(answers: Vec<(u16, impl AsRef<[u8]> + Send + 'static)>) -> Referee {
+    let mut answers = answers.into_iter().map(|(status, body)| (status, body.as_ref().to_vec()));
+    referee_of(move |path| match path {
+        "/v1/cluster" => (200, json!({ "cells": [0] }).to_string().into()),
+        _ => answers.next().unwrap(),
+    })
+}
+
+fn referee_of(mut answer: impl FnMut(&str) -> (u16, Vec<u8>) + Send + 'static) -> Referee {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
-        for (status, body) in answers {
-            let (mut stream, _) = listener.accept().unwrap();
-            BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
-            let head = format!("Connection: close\r\nContent-Length: {}", body.as_ref().len());
+        for mut stream in listener.incoming().map(Result::unwrap) {
+            let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+            let request = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            let (status, body) = answer(request[0].split(' ').nth(1).unwrap());
+            let head = format!("Connection: close\r\nContent-Length: {}", body.len());
             write!(stream, "HTTP/1.1 {status} \r\n{head}\r\n\r\n").unwrap();
-            stream.write_all(body.as_ref()).unwrap();
+            stream.write_all(&body).unwrap();
         }
     });
     Referee::new(&url, "key", &Default::default()).unwrap()
@@ -397,15 +406,19 @@ fn the_referee_keeps_the_longest_cut_off_of_a_match_until_its_result_comes() {
 
 /// What the referee says of a match with these three seats, which ended undecided in its first turn.
 fn ruling_on(seats: Value) -> String {
+    ruling_after(vec![vec![Event::Ending { reason: EndReason::Finished }]], seats)
+}
+
+fn ruling_after(mut turns: Vec<Vec<Event>>, seats: Value) -> String {
     let id = MatchId([1; 16]);
     let result = json!({ "agreement": "unconfirmed", "seats": seats });
     let spec = ironfield_protocol::MatchSpec::with_seats(3);
     let mut replay = Replay::new(Header { spec, ..Header::default() });
-    let events = [Event::Ending { reason: EndReason::Finished }, Event::Ended { hashes: vec![] }];
-    for (number, event) in (0..).zip(events) {
+    turns.push(vec![Event::Ended { hashes: vec![] }]);
+    for (number, events) in (0..).zip(turns) {
         let mut bytes = Vec::new();
         let mut turn = TurnWriter::new(&mut bytes, number);
-        turn.event(event);
+        events.into_iter().for_each(|event| turn.event(event));
         turn.finish(replay.link());
         replay.push(&bytes).unwrap();
     }
@@ -456,4 +469,35 @@ fn the_referee_asks_again_for_a_replay_that_is_withheld() {
         referee.read_feed().unwrap();
         assert_eq!(referee.rulings.len(), rulings);
     }
+}
+
+#[test]
+fn the_referee_counts_no_forfeit_in_a_lobby_that_was_cancelled() {
+    let seats =
+        json!([{ "player": "ann" }, { "player": "bob", "no_show": true }, { "open": true }]);
+    let started = Event::Started { present: ironfield_protocol::SeatSet::all(1) };
+    let events = [started, Event::Ending { reason: EndReason::Requested }];
+    let cancelled = ruling_after(vec![events.to_vec()], seats.clone());
+    assert!(cancelled.starts_with("void") && !cancelled.contains("bob"), "{cancelled}");
+    let ended_later = ruling_after(events.map(|it| vec![it]).into(), seats);
+    assert!(ended_later.ends_with(r#"forfeited by ["bob"]"#), "{ended_later}");
+}
+
+#[test]
+fn the_referee_follows_every_cells_feed_though_one_is_down() {
+    let mut referee = referee_of(|path| {
+        let asks = |pair: String| path.split(['?', '&']).any(|it| it == pair);
+        let cell = (1..=3).find(|it| asks(format!("cell={it}"))).unwrap_or(2);
+        let page = if asks(format!("cursor=of-{cell}")) { 20 } else { 10 };
+        let result = json!({ "agreement": "agreed", "seats": [{ "player": "ann" }] });
+        let events = json!([{ "status": { "id": MatchId([page + cell; 16]), "result": result } }]);
+        let body = match path {
+            "/v1/cluster" => json!({ "cells": [1, 2, 3] }),
+            _ => json!({ "events": events, "cursor": format!("of-{cell}") }),
+        };
+        (if cell == 1 { 503 } else { 200 }, body.to_string().into())
+    });
+    let rounds = [referee.read_feed(), referee.read_feed()];
+    assert_eq!(Vec::from_iter(referee.rulings.keys().map(|id| id.0[0])), [12, 13, 22, 23]);
+    assert!(rounds.iter().all(Result::is_err));
 }
