@@ -16,7 +16,7 @@ In format 3 a substitution begins the lobby's wait again. Both SDKs give a subst
 
 ## Test
 
-`a_substitute_in_a_lobby_has_its_own_time_to_come`, `a_player_who_lags_but_plays_does_not_forfeit_for_its_substitute`, and its twin in `web/test/result.test.ts`.
+`a_substitute_in_a_lobby_has_its_own_time_to_come`. The SDKs' rule and its tests have since [been replaced](lagging-decided-who-forfeits.md).
 
 ## Cost
 

@@ -16,7 +16,7 @@ In both SDKs, a seat that lagged until its drop counts as empty from when it beg
 
 ## Test
 
-`the_substitute_of_a_lagging_player_has_its_time_to_come_though_the_seat_is_dropped`, and its twin in result.test.ts. Both failed without the fix.
+The SDKs' rule and its tests have since [been replaced](lagging-decided-who-forfeits.md).
 
 ## Cost
 

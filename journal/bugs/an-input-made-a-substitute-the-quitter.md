@@ -16,7 +16,7 @@ In both SDKs an input moves that note on. The substitute has its time to come un
 
 ## Test
 
-`a_player_who_lags_but_plays_does_not_forfeit_for_its_substitute`, and its twin in `web/test/result.test.ts`.
+The SDKs' rule and its tests have since [been replaced](lagging-decided-who-forfeits.md).
 
 ## Cost
 
