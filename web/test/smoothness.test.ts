@@ -5,6 +5,8 @@ import { test, type TestContext } from "node:test";
 import { Writer } from "../sdk/src/postcard.js";
 import { framed, isAside, items, scripted } from "./support/script.js";
 
+const DISPLACED = 4;
+
 function playing(t: TestContext) {
   const script = scripted(t);
   const edge = script.newest().open().welcome();
@@ -42,4 +44,22 @@ test("a game tells when it is behind, and reads every seat's ping and lag", (t) 
   edge.say(new Writer().u32(17).u32(2).u32(300).u32(30).u32(0).u32(0));
   assert.deepEqual(client.seatStats(0), { pingMs: 300, lagMs: 3000 });
   for (const seat of [1, 99]) assert.deepEqual(client.seatStats(seat), { pingMs: null, lagMs: 0 });
+});
+
+test("the time in which the seat was another game's is no stall", (t) => {
+  const { client, edge, log, newest, play, turnAfter, wait } = playing(t);
+  turnAfter(100);
+  edge.bye(DISPLACED, "superseded:");
+  wait(20_000);
+  client.renew({ match_id: "", seat: 0, ticket: "T", edges: [] });
+  const next = newest().open().welcome({ head: 2 });
+  next.heardAll();
+  for (const ms of [0, 100, 300]) {
+    for (let left = ms; left > 0; left -= 50) (wait(50), next.alive());
+    next.turns(log.add());
+  }
+  play();
+  client.send(Uint8Array.of(1));
+  const stall = framed({ kind: "stall", turn: 4, waitMs: 300, agoMs: 0 });
+  assert.deepEqual(next.heardAll().filter(isAside), stall);
 });

@@ -180,6 +180,7 @@ export class Session {
     [this.occupancy, this.departure] = [occupancy, null];
     [this.hasJoined, this.seatedFrom] = [false, Infinity];
     this.outbox.endOccupancy();
+    this.smoothness.expectNoTurn();
     this.closeAll();
   }
 
@@ -391,6 +392,7 @@ export class Session {
     // Only `renew` makes it try again, which is then the player's choice to take the seat back.
     this.login = null;
     this.stop("failed");
+    this.smoothness.expectNoTurn();
     this.notify({ kind: "failed", failure: new Failure(why, turns) });
   }
 

@@ -398,6 +398,7 @@ impl Session {
         // Only `renew` makes it try again, which is then the player's choice to take the seat back.
         self.route.login = None;
         self.close_all();
+        self.smoothness.expect_no_turn();
         self.out.notify(Notice::Failed(failure));
     }
 
@@ -443,6 +444,7 @@ impl Session {
         }
         (self.has_joined, self.seated_from) = (false, TurnNumber::MAX);
         self.outbox.end_occupancy();
+        self.smoothness.expect_no_turn();
         self.close_all();
     }
 

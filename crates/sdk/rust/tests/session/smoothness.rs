@@ -1,10 +1,10 @@
 //! What a session tells the servers of its stalls and its lag, and the pings that it gets in return.
 
 use crate::rig::*;
-use ironfield_client::SeatStats;
-use ironfield_protocol::Seat;
-use ironfield_protocol::client::{Aside, SeatPing, ServerMessage, Stall};
+use ironfield_client::{Config, SeatStats, Session};
+use ironfield_protocol::client::{Aside, CloseReason, SUPERSEDED, SeatPing, ServerMessage, Stall};
 use ironfield_protocol::turn::Event;
+use ironfield_protocol::{Pass, Seat, SeatSet};
 use std::time::Duration;
 
 #[test]
@@ -63,4 +63,39 @@ fn a_game_tells_when_it_is_behind_and_reads_every_seats_ping_and_lag() {
         [0, 1, 99].map(|seat| rig.session.seat_stats(Seat(seat))),
         [slow, SeatStats::default(), SeatStats::default()]
     );
+}
+
+#[test]
+fn the_time_in_which_the_seat_was_anothers_is_no_stall() {
+    for is_assigned_anew in [false, true] {
+        let mut rig = Rig::new(Some(SEAT));
+        let pass = |occupancy| Pass { occupancy: Some(occupancy), ..pass(Some(SEAT)) };
+        rig.session = Session::new(
+            rig.now,
+            pass(0),
+            Config { standby: false, jitter_buffer: false, ..Config::default() },
+        );
+        rig.conns.clear();
+        rig.settle();
+        rig.welcome(0);
+        rig.turn(0, &[], &[Event::Started { present: SeatSet::all(2) }]);
+        rig.live(0, 3);
+        if is_assigned_anew {
+            rig.turn(0, &[], &[Event::Dropped { seat: SEAT }]);
+        } else {
+            rig.say(0, ServerMessage::Bye { why: CloseReason::Displaced, detail: SUPERSEDED });
+            assert!(rig.session.is_over());
+        }
+        rig.now += Duration::from_secs(20);
+        rig.session.renew(rig.now, pass(is_assigned_anew.into())).unwrap();
+        rig.settle();
+        let conn = rig.newest();
+        rig.welcome(conn);
+        rig.live(conn, 3);
+        rig.wait(160);
+        rig.live(conn, 2);
+        rig.send(b"move");
+        let wait = |aside| if let Aside::Stall(it) = aside { Some(it.wait_ms) } else { None };
+        assert_eq!(Vec::from_iter(rig.conns[conn].asides().into_iter().filter_map(wait)), [260]);
+    }
 }
