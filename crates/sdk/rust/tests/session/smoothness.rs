@@ -69,7 +69,11 @@ fn a_game_tells_when_it_is_behind_and_reads_every_seats_ping_and_lag() {
 fn the_time_in_which_the_seat_was_anothers_is_no_stall() {
     for is_assigned_anew in [false, true] {
         let mut rig = Rig::new(Some(SEAT));
-        let pass = |occupancy| Pass { occupancy: Some(occupancy), ..pass(Some(SEAT)) };
+        let pass = |occupancy| Pass {
+            ticket: format!("ticket-{occupancy}"),
+            occupancy: Some(occupancy),
+            ..pass(Some(SEAT))
+        };
         rig.session = Session::new(
             rig.now,
             pass(0),
@@ -91,6 +95,10 @@ fn the_time_in_which_the_seat_was_anothers_is_no_stall() {
         rig.settle();
         let conn = rig.newest();
         rig.welcome(conn);
+        if is_assigned_anew {
+            let assigned = Event::Assigned { seat: SEAT, data: vec![] };
+            rig.turn(conn, &[], &[Event::Left { seat: SEAT }, assigned]);
+        }
         rig.live(conn, 3);
         rig.wait(160);
         rig.live(conn, 2);
