@@ -122,3 +122,17 @@ for the servers, they ran 47 ms late, nothing was broken, and p99 was 115. Only 
 **160 seats on a lossy path.** A path gets duplicates only once it has lost a packet, and a retransmission never did. So a player whose first repair was lost too fell eight turns behind. That happened to 8 of 1,500 simulated players,
 and two more fell seven behind. With repairs sent twice it happens to one. That one's duplicates had stopped because jitter looked like a queue, which may also be why busy machines send fewer.
 Real runs on a busy machine had 16, 0, 2 and 0 breaches before, and 1 and 0 after, which is too few to show anything.
+
+## What the fixes since a02fbb64 cost
+
+`scripts/acceptance burst-udp burst-tls` ran three times on each build, alternately, on one quiet machine with 32 cores. No pair of rows waited over 2.2 s for real cores. Times are in milliseconds.
+
+| Row | Build | Gap p99 | Bystanders' longest gap | Their command p99 | Bots late at most | Violations |
+|---|---|---|---|---|---|---|
+| `burst-udp` | a02fbb64 | 291, 295, 278 | 274, 205, 220 | 194, 140, 136 | 180, 122, 186 | None |
+| `burst-udp` | f3cbd676 | 283, 291, 285 | 222, 225, 215 | 140, 146, 164 | 122, 144, 203 | None |
+| `burst-tls` | a02fbb64 | 302, 339, 335 | 291, 327, 320 | 224, 256, 256 | 194, 222, 226 | 0, **5** (P10), 0 |
+| `burst-tls` | f3cbd676 | 320, **554**, 293 | 328, **580**, 257 | 252, **328**, 210 | 367, 925, 214 | **1** (P10), **24** (P10, P12), 0 |
+
+Every run of both builds missed the row's bound on the bystanders' p99. The worst run was the newer build's, and three runs cannot tell whether that is chance.
+Both rows together, with their bots, took 7,107 to 7,425 s of processor time, against 7,228 to 7,281. The medians are 1.3% apart.
