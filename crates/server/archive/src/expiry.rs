@@ -8,7 +8,7 @@ mod sweep;
 
 use crate::layout::{FEED, INDEX, REPLAYS};
 use crate::{Archive, Cell, Name, Result};
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use std::sync::Mutex;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -28,6 +28,9 @@ const JUMP_MIN_S: u64 = 60;
 const FEED_STEP_S: u64 = 3600;
 
 const SWEEP_EVERY_MAX: Duration = Duration::from_secs(6 * 3600);
+
+/// How often a long sweep asks the other hosts for the retention again.
+const CONFIRM_EVERY: Duration = Duration::from_secs(5);
 
 /// The cell's time, in seconds since 1970. The true time is within it if at most one clock is
 /// wrong.
@@ -150,19 +153,10 @@ impl Archive {
             let gap = SWEEP_EVERY_MAX.min(retention / 2);
             tokio::time::sleep(gap.mul_f64(0.5 + fastrand::f64())).await;
             let sweep = async {
-                let cutoff = match section {
-                    FEED => self.advance_feed_expiry(cell)?,
-                    _ => self.cutoff(cell, section)?,
-                };
-                let mut deleted = anyhow::Ok(0);
-                for owner in self.cells(cell) {
-                    let more = self.sweep(cell, section, owner, cutoff).await;
-                    let failures = u64::from(more.is_err());
-                    metrics::counter!("ironfield_archive_expiry_failures_total")
-                        .increment(failures);
-                    deleted = deleted.and_then(|so_far| Ok(so_far + more?));
+                match section {
+                    FEED => self.sweep_cells(cell, FEED, self.advance_feed_expiry(cell)?).await,
+                    _ => self.sweep_by_retention(cell, section).await,
                 }
-                deleted
             };
             match sweep.await {
                 Ok(0) => {}
@@ -173,6 +167,42 @@ impl Archive {
                 self.feed.doubt();
             }
         }
+    }
+
+    /// Sweeps for as long as the cell confirms the retention.
+    async fn sweep_by_retention(&self, cell: &impl Cell, section: &str) -> Result<usize> {
+        // The time is read first, since this host may be frozen after the others have answered.
+        let now = self.clock.now()?.earliest;
+        let retention = self.confirm_retention(cell).await?;
+        let cutoff = now.saturating_sub(retention.as_secs());
+        let objection = async {
+            loop {
+                tokio::time::sleep(CONFIRM_EVERY).await;
+                ensure!(
+                    self.confirm_retention(cell).await? <= retention,
+                    "the retention has grown"
+                );
+            }
+        };
+        let deleted = tokio::select! {
+            deleted = self.sweep_cells(cell, section, cutoff) => deleted,
+            error = objection => error,
+        }?;
+        if section == REPLAYS {
+            self.identity.note_swept_before(cutoff);
+        }
+        Ok(deleted)
+    }
+
+    async fn sweep_cells(&self, cell: &impl Cell, section: &str, cutoff: u64) -> Result<usize> {
+        let mut deleted = anyhow::Ok(0);
+        for owner in self.cells(cell) {
+            let more = self.sweep(cell, section, owner, cutoff).await;
+            let failures = u64::from(more.is_err());
+            metrics::counter!("ironfield_archive_expiry_failures_total").increment(failures);
+            deleted = deleted.and_then(|so_far| Ok(so_far + more?));
+        }
+        deleted
     }
 }
 

@@ -17,6 +17,7 @@ mod failures;
 mod news;
 mod renewal;
 mod restores;
+mod retention;
 mod roster;
 mod verdict;
 mod zones;
@@ -31,7 +32,6 @@ use crate::folder::Folder;
 use crate::store::{FOLDERS, Standing};
 use crate::{Archive, Cell, Keeper, Lookup, Result, Store, blocking, checksum};
 use absence::Absence;
-use anyhow::bail;
 use exposure::{Checkers, have_checked_each_other};
 use failures::Failures;
 use futures_util::future::join_all;
@@ -118,6 +118,8 @@ struct State {
     roster: Roster,
     /// How long each host would keep replays, when it last answered.
     retentions: BTreeMap<NodeId, Option<Duration>>,
+    /// The cutoff of this run's last whole sweep of the replays.
+    swept_before: u64,
     problem: Option<String>,
     failures: Failures,
     /// Whether this process has looked in the archive for an earlier founding of its cell.
@@ -196,6 +198,7 @@ impl Identity {
             saved,
             roster,
             retentions: BTreeMap::new(),
+            swept_before: 0,
             problem,
             failures: Failures::default(),
             is_earlier_copy: false,
@@ -275,23 +278,6 @@ impl Identity {
             *known = unix_s;
             self.wake.notify_one();
         }
-    }
-
-    pub fn own_retention(&self) -> Option<Duration> {
-        self.state().own.retention
-    }
-
-    /// The longest retention of any host, so that one host's setting deletes nothing for all.
-    pub fn retention(&self, cell: &impl Cell) -> Result<Duration> {
-        let (state, mut longest) = (self.state(), Duration::ZERO);
-        for keeper in cell.keepers() {
-            match state.retentions.get(&keeper.id) {
-                Some(&Some(retention)) => longest = longest.max(retention),
-                Some(None) => bail!("host {} keeps replays for ever", keeper.id),
-                None => bail!("host {} has yet to say how long it keeps replays", keeper.id),
-            }
-        }
-        Ok(longest)
     }
 }
 

@@ -103,16 +103,7 @@ impl Archive {
             return false;
         }
         let Asked { heard, .. } = self.ask_for_news(cell).await;
-        let has_answered = |host| host == cell.me() || heard.contains(&host);
-        let mut hosts = cell.keepers();
-        hosts.extend(cell.unlisted().await.into_iter().map(Keeper::alone));
-        // Only the replica thread knows who is lost, so it is asked only if that matters.
-        let has_quorum = is_majority(hosts.clone(), has_answered) || {
-            let lost = cell.lost().await;
-            hosts.retain(|it| !lost.contains(&it.id));
-            is_majority(hosts, has_answered)
-        };
-        !has_quorum || *self.store.standing() == Standing::Doubted
+        !has_quorum(cell, &heard).await || *self.store.standing() == Standing::Doubted
     }
 
     /// Brings the roster up to date, and returns whether each host that answered would miss this one's folder.
@@ -144,5 +135,18 @@ impl Archive {
             self.take_in(news.record, &news.roster);
         }
         last.insert(asked).clone()
+    }
+}
+
+/// Whether this host and those that it has `heard` may speak for the cell.
+pub(super) async fn has_quorum(cell: &impl Cell, heard: &[NodeId]) -> bool {
+    let has_answered = |host| host == cell.me() || heard.contains(&host);
+    let mut hosts = cell.keepers();
+    hosts.extend(cell.unlisted().await.into_iter().map(Keeper::alone));
+    // Only the replica thread knows who is lost, so it is asked only if that matters.
+    is_majority(hosts.clone(), has_answered) || {
+        let lost = cell.lost().await;
+        hosts.retain(|it| !lost.contains(&it.id));
+        is_majority(hosts, has_answered)
     }
 }

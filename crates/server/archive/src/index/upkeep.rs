@@ -147,7 +147,7 @@ impl Archive {
         }
         let is_whole = added.is_ok() && !self.is_comparison_due(cell, upkeep);
         self.index.state().is_whole = is_whole;
-        self.drop_expired_files(cell).await;
+        self.drop_expired_files().await;
         let after = self.index_size();
         upkeep.unsaved_since = upkeep.unsaved_since.or((after != before).then(Instant::now));
         let is_overdue = upkeep.unsaved_since.is_some_and(|it| it.elapsed() > SAVE_EVERY);
@@ -280,8 +280,8 @@ impl Archive {
     }
 
     /// A file is younger than its matches, so they have expired once it has. The sweep deletes what this misses.
-    async fn drop_expired_files(&self, cell: &impl Cell) {
-        let Ok(cutoff) = self.cutoff(cell, INDEX) else { return };
+    async fn drop_expired_files(&self) {
+        let cutoff = self.identity.swept_before();
         let files = self.index.state().manifest.files.clone();
         for file in files.into_iter().filter(|it| it.written_unix_s.max(it.newest.unix_s) < cutoff)
         {

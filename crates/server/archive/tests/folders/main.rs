@@ -6,6 +6,7 @@ mod bookmarks;
 mod cell;
 mod cut_offs;
 mod damage;
+mod expiry;
 mod full_disks;
 #[path = "../../../storage/tests/platter/mod.rs"]
 mod platter;
