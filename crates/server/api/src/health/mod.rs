@@ -118,7 +118,9 @@ impl Evidence {
 
     /// Runs every check. The list is empty only if it is safe to take one more host away.
     fn problems(&self) -> Vec<Problem> {
-        CHECKS.iter().flat_map(|check| check(self)).collect()
+        let problems = Vec::from_iter(CHECKS.iter().flat_map(|check| check(self)));
+        // A doubt ends by itself once all else is well, so it would only distract from another problem.
+        if problems.is_empty() { nodes::none_doubts_its_disk(self) } else { problems }
     }
 }
 

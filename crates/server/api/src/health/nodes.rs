@@ -83,6 +83,16 @@ fn problem(report: &NodeReport, evidence: &Evidence) -> Option<Problem> {
     Some(name.says(format!("{} {id} {problem}.", if is_host { "Host" } else { "Gateway" })))
 }
 
+/// If a second disk forgot meanwhile, nobody could rule out that a group had gone with the two.
+pub fn none_doubts_its_disk(evidence: &Evidence) -> Vec<Problem> {
+    let problem = |(id, _)| {
+        ProblemName::NodeNotReady.says(format!(
+            "Host {id} has a blank or an old disk, and is making sure that it lacks no group."
+        ))
+    };
+    evidence.cores().filter(|(_, core)| core.is_in_doubt).map(problem).collect()
+}
+
 /// The hosts that get the messages of host `id`, while it does not get theirs.
 fn unable_to_reach(id: NodeId, evidence: &Evidence) -> Vec<NodeId> {
     let finds_it_deaf = |core: &Overview| core.hosts.iter().any(|host| host.id == id && host.deaf);

@@ -127,6 +127,12 @@ fn untraced_losses_have_no_version_to_accept_until_every_host_has_noted_its_own(
     assert_eq!(cell.untraced(), Some(5));
 }
 
+/// If a second disk forgot meanwhile, the two would count as having forgotten together.
+#[test]
+fn no_host_can_go_while_another_doubts_its_disk() {
+    assert_reported("Host 2 has a blank or an old disk", |cell| core(cell, 2).is_in_doubt = true);
+}
+
 #[test]
 fn no_host_can_go_while_the_other_two_cannot_call_each_other() {
     let mut cell = sound_cell();
