@@ -234,3 +234,28 @@ fn a_step_that_could_not_write_the_games_file_can_be_taken_again() {
         }
     }
 }
+
+#[test]
+fn changes_to_one_folder_at_once_all_take_effect() {
+    for _ in 0..40 {
+        let dir = tempfile::tempdir().unwrap();
+        let dir = dir.path();
+        Keys::generate(dir, &[]).unwrap();
+        std::thread::scope(|scope| {
+            for name in ["a.example", "b.example"] {
+                scope.spawn(move || keys::add_names(dir, &[name.into()]).unwrap());
+            }
+        });
+        std::thread::scope(|scope| {
+            for kind in [Kind::Authority, Kind::Datagram] {
+                scope.spawn(move || keys::rotate(dir, kind, RotationStep::Add).unwrap());
+            }
+        });
+        let trust = || std::fs::read_to_string(dir.join("trust.pem")).unwrap();
+        let shipped = trust();
+        // This writes the file afresh.
+        keys::rotate(dir, Kind::Ticket, RotationStep::Add).unwrap();
+        assert_eq!(shipped, trust());
+        assert_eq!(keys::add_names(dir, &[]).unwrap().len(), 2);
+    }
+}

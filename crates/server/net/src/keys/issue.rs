@@ -99,16 +99,17 @@ impl<K> Ring<K> {
 }
 
 pub(super) fn generate(dir: &Path, names: &[String]) -> Result<(), KeysError> {
-    let secret_files = [&[TICKET_FILE, DATAGRAM_FILE][..], &Scope::ALL.map(Scope::file)].concat();
-    if secret_files.iter().chain(&[AUTHORITY_KEY_FILE]).any(|file| dir.join(file).exists()) {
-        return Err(at(dir)("there are keys here already"));
-    }
     check_names(names).map_err(at(dir))?;
     let mut folder = std::fs::DirBuilder::new();
     #[cfg(unix)]
     std::os::unix::fs::DirBuilderExt::mode(&mut folder, 0o700);
     dir.parent().map_or(Ok(()), std::fs::create_dir_all).map_err(at(dir))?;
     folder.recursive(true).create(dir).map_err(at(dir))?;
+    let _lock = lock(dir)?;
+    let secret_files = [&[TICKET_FILE, DATAGRAM_FILE][..], &Scope::ALL.map(Scope::file)].concat();
+    if secret_files.iter().chain(&[AUTHORITY_KEY_FILE]).any(|file| dir.join(file).exists()) {
+        return Err(at(dir)("there are keys here already"));
+    }
     write_authority(dir, &Ring::of(new_authority().map_err(at(dir))?), names)?;
     let mut cluster = ClusterId::default();
     getrandom::fill(&mut cluster.0).map_err(at(dir))?;
@@ -121,6 +122,7 @@ pub(super) fn generate(dir: &Path, names: &[String]) -> Result<(), KeysError> {
 
 /// Takes one kind of key in `dir` through one step of its replacement.
 pub fn rotate(dir: &Path, kind: Kind, step: RotationStep) -> Result<(), KeysError> {
+    let _lock = lock(dir)?;
     let rotate_secrets = |file| {
         let path = dir.join(file);
         let mut secrets = read_ring(&path)?;
@@ -156,6 +158,14 @@ pub fn rotate(dir: &Path, kind: Kind, step: RotationStep) -> Result<(), KeysErro
     Ok(())
 }
 
+/// Waits for any other command that is changing the folder, since each writes files that follow from the others'.
+fn lock(dir: &Path) -> Result<std::fs::File, KeysError> {
+    let folder = std::fs::File::open(dir).map_err(at(dir))?;
+    // Some network file systems cannot lock a folder, and a leaked key must still be replaceable there.
+    folder.lock().ok();
+    Ok(folder)
+}
+
 fn write_trust(dir: &Path) -> Result<(), KeysError> {
     write(&dir.join(TRUST_FILE), &trust_pem(dir)?, PUBLIC)
 }
@@ -164,6 +174,7 @@ fn write_trust(dir: &Path) -> Result<(), KeysError> {
 /// that the operator has given. The authority stays the same, so clients need no new `trust.pem`.
 pub fn add_names(dir: &Path, new_names: &[String]) -> Result<Vec<String>, KeysError> {
     check_names(new_names).map_err(at(dir))?;
+    let _lock = lock(dir)?;
     let path = dir.join(AUTHORITY_KEY_FILE);
     let (keys, mut names) = parse_authority(&read(&path)?).map_err(at(&path))?;
     for name in new_names {
