@@ -142,7 +142,7 @@ impl Sequencer {
             reports_received: PerSeat::default(),
             owed_receipts: SeatSet::EMPTY,
             told_of_departure: SeatSet::EMPTY,
-            uploads: Box::new(Uploads::new(policy, now)),
+            uploads: Box::new(Uploads::new(policy, now, room.state.attendance.connected)),
             uploads_idle: false,
             first_turn: room.turns(),
             snapshot_every: snapshot_vote::interval(&spec),
@@ -164,7 +164,7 @@ impl Sequencer {
         }
         self.detach(now, seat);
         self.lifecycle.attach(now, seat, &self.record.state);
-        self.uploads.attach(seat);
+        self.uploads.attach(now, seat);
         self.detector.attach(seat);
         self.reports_received[seat] = 0;
         self.told_of_departure.remove(seat);
@@ -202,13 +202,14 @@ impl Sequencer {
     pub fn detach(&mut self, heard: Time, seat: Seat) {
         if self.lifecycle.attached().contains(seat) {
             self.lifecycle.detach(heard, seat);
-            self.uploads.detach(seat);
+            self.uploads.detach(heard, seat);
         }
     }
 
     /// Notes that the edge which holds the seat has failed or fallen silent, or `is_heard` again.
     pub fn note_edge(&mut self, now: Time, seat: Seat, is_heard: bool) {
         self.lifecycle.note_edge(now, seat, is_heard);
+        self.uploads.note_edge(now, seat, is_heard);
     }
 
     /// Takes a copy of an input or a report that came through the player's standby, and not from the

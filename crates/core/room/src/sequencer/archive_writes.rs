@@ -24,6 +24,9 @@ const VOTE_WAIT: Duration = Duration::from_secs(8);
 /// How long the end of a write is remembered, for those who are asking about it.
 const SETTLED_FOR: Duration = Duration::from_secs(3);
 
+/// A write that is older than this is not reopened, so no seat can keep one going by coming back again and again.
+const REOPENED_WITHIN: Duration = Duration::from_secs(20);
+
 /// The snapshots that are on their way to the archive.
 #[derive(Debug, Default)]
 pub(super) struct ArchiveWrites {
@@ -58,6 +61,17 @@ impl ArchiveWrites {
     pub fn begin(&mut self, now: Time, before: TurnNumber) {
         if self.all.iter().all(|it| it.before != before) {
             self.all.push(Write { before, since: now, stage: Stage::Due(now) });
+        }
+    }
+
+    /// Searches again for the writes that made do with an older snapshot or none, since a seat has come.
+    pub fn reopen(&mut self, now: Time) {
+        for write in self.all.iter_mut().filter(|it| now - it.since < REOPENED_WITHIN) {
+            if let Stage::Settled(claim, _) = write.stage
+                && claim.is_none_or(|it| it.turn + 1 < write.before)
+            {
+                write.stage = Stage::Due(now);
+            }
         }
     }
 

@@ -44,6 +44,9 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 const BACK_OFF_MIN: Duration = Duration::from_secs(10);
 const BACK_OFF_MAX: Duration = Duration::from_secs(160);
 
+/// How long the archive waits for a backer that has lost its edge or its leader.
+const RETURN_WAIT: Duration = Duration::from_secs(10);
+
 /// One piece of an upload.
 pub(super) struct Chunk<'a> {
     pub packed_len: u32,
@@ -64,6 +67,8 @@ pub(super) struct Uploads {
     ask_again_at: Time,
     back_off: Duration,
     attached: SeatSet,
+    /// The seats whose connection or edge has gone, and when.
+    lost_at: BTreeMap<Seat, Time>,
     /// The seats that sent wrong bytes. They are not asked again.
     liars: SeatSet,
     /// The seats whose upload stalled or was overtaken. They are asked last.
@@ -107,7 +112,8 @@ enum UploadStage {
 }
 
 impl Uploads {
-    pub fn new(policy: UploadPolicy, now: Time) -> Uploads {
+    /// `connected` is the seats that the last leader had.
+    pub fn new(policy: UploadPolicy, now: Time, connected: SeatSet) -> Uploads {
         Uploads {
             policy,
             len_max: u32::MAX,
@@ -116,6 +122,7 @@ impl Uploads {
             ask_again_at: now,
             back_off: Duration::ZERO,
             attached: SeatSet::EMPTY,
+            lost_at: connected.iter().map(|seat| (seat, now)).collect(),
             liars: SeatSet::EMPTY,
             stallers: SeatSet::EMPTY,
             failed: BTreeMap::new(),
@@ -130,8 +137,10 @@ impl Uploads {
         }
     }
 
-    pub fn attach(&mut self, seat: Seat) {
+    pub fn attach(&mut self, now: Time, seat: Seat) {
         self.attached.insert(seat);
+        self.lost_at.remove(&seat);
+        self.archive_writes.reopen(now);
         self.failed.values_mut().for_each(|seats| seats.remove(seat));
     }
 
@@ -141,8 +150,18 @@ impl Uploads {
         self.stallers.remove(seat);
     }
 
-    pub fn detach(&mut self, seat: Seat) {
+    pub fn note_edge(&mut self, now: Time, seat: Seat, is_heard: bool) {
+        if !is_heard {
+            self.lost_at.insert(seat, now);
+        } else if self.attached.contains(seat) && self.lost_at.contains_key(&seat) {
+            // Its uploads may have stalled through no fault of its own.
+            self.attach(now, seat);
+        }
+    }
+
+    pub fn detach(&mut self, heard: Time, seat: Seat) {
         self.attached.remove(seat);
+        self.lost_at.insert(seat, heard);
         if self.take(|upload| upload.seat == seat && upload.is_receiving()).is_some() {
             self.stallers.insert(seat);
         }
@@ -317,6 +336,7 @@ impl Uploads {
                     Some(effect) => return Some(effect),
                     None => at += 1,
                 },
+                None if self.requests.iter().any(|it| it.sought == before) => at += 1,
                 None => _ = self.searches.remove(at),
             }
         }
@@ -418,6 +438,12 @@ impl Uploads {
     }
 
     fn keeps_waiting(&self, now: Time, room: &Room, request: &Request) -> bool {
+        if request.asker == Asker::Archive
+            && now < request.search_ends()
+            && self.may_a_backer_return(now, room, request.sought)
+        {
+            return true;
+        }
         let Some(wanted) = self.missing(now, room, request.sought) else { return false };
         if now - request.since < BRIEF_WAIT {
             return true;
@@ -436,6 +462,17 @@ impl Uploads {
         let mut uploads =
             self.under_way.iter().filter(|it| it.header.claim == wanted.claim || is_next(it));
         now < deadline && (uploads.any(is_coming) || has_source && has_room)
+    }
+
+    /// Whether a seat that has only just been lost has a newer snapshot than the host and the archive do.
+    fn may_a_backer_return(&self, now: Time, room: &Room, before: TurnNumber) -> bool {
+        let state = &room.state;
+        let lost = self.lost_at.iter().filter(|&(_, &at)| now - at < RETURN_WAIT);
+        let lost: SeatSet = lost.map(|(&seat, _)| seat).collect();
+        let awaited = lost - self.liars - state.left - state.attendance.leaving;
+        room.winners(before)
+            .take_while(|it| self.stored(it).is_none() && !state.saves.is_archived(it.claim))
+            .any(|it| !(it.backers & awaited).is_empty())
     }
 
     /// The newest snapshot that the host may yet get, unless it holds that or a newer one.

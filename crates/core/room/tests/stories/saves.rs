@@ -8,6 +8,7 @@ use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::turn::{EndReason, Event, Turn};
 use ironfield_protocol::{Agreement, Digest, MatchSpec, PassGeneration, Seat, SeatSet, TurnNumber};
 use std::sync::LazyLock;
+use std::task::Poll;
 
 /// A state of 1.5 MB that does not compress, and its packed form.
 static LARGE: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| with_packing(1_500_000));
@@ -497,5 +498,74 @@ fn an_ended_match_names_second_hand_backers_only_if_every_node_can_be_told_them(
         vouch(&mut table, 0..3, &SMALL[0]);
         conclude(&mut table);
         assert_eq!(table.room.archived_snapshots().last().unwrap().second_hand, named);
+    }
+}
+
+fn save(table: &mut Table) -> Poll<Option<TurnNumber>> {
+    table.sequencer.archive_snapshot(table.now, &table.room, 601)
+}
+
+#[test]
+fn a_suspension_waits_for_the_backers_whose_edge_dies_during_the_upload() {
+    for ticks_away in [3, 60] {
+        let mut table = with_snapshot(2, &SMALL[0]);
+        suspend(&mut table).unwrap();
+        vouch(&mut table, 0..2, &SMALL[0]);
+        upload_until(&mut table, &SMALL[1], |_, _| 0, |it| !it.asked.is_empty());
+        (0..2).for_each(|seat| table.vanish(seat));
+        table.run(ticks_away);
+        table.asked.clear();
+        table.seat_everyone();
+        conclude(&mut table);
+        assert_eq!(archived(&table.room).last(), Some(&611), "after {ticks_away} ticks");
+    }
+}
+
+#[test]
+fn a_save_waits_for_the_backers_whose_edge_has_died_or_is_silent() {
+    let fall_silent = |it: &mut Table, seat| it.sequencer.note_edge(it.now, Seat(seat), false);
+    for lose in [Table::vanish, fall_silent] {
+        let mut table = with_snapshot(2, &SMALL[0]);
+        (0..2).for_each(|seat| lose(&mut table, seat));
+        for _ in 0..50 {
+            assert_eq!(save(&mut table), Poll::Pending);
+            table.run(1);
+        }
+        table.asked.clear();
+        table.seat_everyone();
+        upload_until(&mut table, &SMALL[1], |_, _| 2000, |it| archived(&it.room) == [600]);
+        assert_eq!(save(&mut table), Poll::Ready(Some(600)));
+    }
+}
+
+#[test]
+fn a_save_asks_the_backers_that_have_come_since_the_last_one_found_nobody() {
+    let mut table = with_snapshot(2, &SMALL[0]);
+    (0..2).for_each(|seat| table.vanish(seat));
+    table.run(100);
+    _ = save(&mut table);
+    table.run(1);
+    assert_eq!(save(&mut table), Poll::Ready(None));
+    table.seat_everyone();
+    assert_eq!(save(&mut table), Poll::Pending);
+    upload_until(&mut table, &SMALL[1], |_, _| 2000, |it| archived(&it.room) == [600]);
+}
+
+/// It comes back just before the save asks again, so it also meets every search that has just ended.
+#[test]
+fn a_backer_that_comes_and_goes_delays_a_save_only_so_long() {
+    for ticks_away in [1, 20, 99, 100, 101] {
+        let mut table = with_snapshot(2, &SMALL[0]);
+        table.vanish(1);
+        let is_answered = (0..700).any(|tick| {
+            if tick % ticks_away == 0 {
+                table.join(0);
+                table.vanish(0);
+            }
+            let answer = save(&mut table);
+            table.run(1);
+            answer.is_ready()
+        });
+        assert!(is_answered, "away for {ticks_away} ticks at a time");
     }
 }
