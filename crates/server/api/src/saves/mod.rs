@@ -41,7 +41,10 @@ impl Node {
             return Err(Error::conflict(OrderError::Over));
         }
         let needs = self.call_cell(id.cell(), &EnsureUpgraded).await?;
-        let status = self.archive_snapshot(needs, id, room.turns).await?;
+        let status = self.archive_snapshot(needs, id, room.turns).await.and_then(unless_cut_off)?;
+        if status.room.phase.is_over() {
+            return Err(Error::conflict(OrderError::Over));
+        }
         // A match keeps only its last few votes, which an outage of the archive can outlast.
         let are_votes_gone = status.room.snapshots.first() >= Some(&room.turns);
         let archived = status.archived_snapshots.last().map(|it| &it.claim.turn);

@@ -444,6 +444,22 @@ fn a_save_whose_snapshot_is_replaced_while_the_archive_is_down_does_not_succeed(
 }
 
 #[test]
+fn a_save_whose_match_ends_while_the_archive_is_down_does_not_succeed() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let s3 = start_s3(&lab, address);
+    let lab = lab.with_cell("--archive s3://bucket/saves");
+    let id = Game::begin(&lab.api(1), None).id;
+    drop(s3);
+    let api = lab.api(1);
+    let saving = std::thread::spawn(move || post(&api, id, "save", None, json!({})));
+    let has_it = |&host: &u32| lab.metric(host, "ironfield_snapshots_accepted_total") > Some(0.0);
+    until("the save has got a snapshot", || (1..=3).find(has_it));
+    post(&lab.api(1), id, "end", None, json!({})).bytes();
+    assert_refused(saving.join().unwrap(), 409, "over");
+}
+
+#[test]
 fn a_fork_that_has_a_note_from_an_earlier_try_is_listed_once_with_its_own_turns() {
     let lab = Lab::new(false).with_cell("");
     let api = lab.api(1);
