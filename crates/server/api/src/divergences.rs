@@ -90,7 +90,22 @@ impl Node {
     ) -> Result<Vec<u8>> {
         let missing =
             || Error::not_found("the archive has no state of that side of that divergence");
-        let claim = self.json_attachment(id, Attachment::Claim(turn, side)).await?;
+        let read_claim = || self.json_attachment(id, Attachment::Claim(turn, side));
+        let mut claim = read_claim().await?;
+        if claim.is_none() {
+            let status = self.call_cell(self.cell_to_read(id), &Inspect(id)).await?;
+            let postmortem = status.room.postmortems.iter().find(|it| it.turn == turn);
+            postmortem
+                .filter(|it| it.state_turn.is_some() && it.sides.iter().any(|it| it.hash == side))
+                .ok_or_else(missing)?;
+            // Each new leader asks the seats again, and none lets go of a match while it has evidence in hand.
+            if !status.replicas.is_empty() {
+                return Err(Error::conflict(
+                    "that state is not in the archive, but may still come until the match has ended and left its hosts",
+                ));
+            }
+            claim = read_claim().await?;
+        }
         let SideState { digest, len, .. } = claim.ok_or_else(missing)?;
         let packed = self.attachment(id, Attachment::state(digest)).await?.ok_or_else(missing)?;
         blocking(move || {

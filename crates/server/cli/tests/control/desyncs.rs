@@ -2,7 +2,7 @@
 
 use crate::archive::{HASTY, plan_s3, start_s3};
 use crate::lab::{Lab, until};
-use crate::openapi::Api;
+use crate::openapi::{Answer, Api};
 use crate::player::sit;
 use crate::saves::post;
 use ironfield_client::{Notice, Options};
@@ -130,4 +130,26 @@ pub fn leave_evidence_aside(lab: &Lab, host: u32, cell: u16, archive: &str) -> P
     fs::create_dir_all(kept.parent().unwrap()).unwrap();
     fs::rename(draft, kept).unwrap();
     state
+}
+
+/// The states are too large to be collected, so none can arrive while the test asks.
+#[test]
+fn a_sides_state_is_denied_only_once_its_match_has_left_its_hosts() {
+    let lab = Lab::new(false).with_cell(HASTY);
+    let spec = json!({ "turn_hz": 50, "setup": setup(1_500_000), "snapshot_bytes_max": 100_000 });
+    let api = lab.api(1);
+    let created = api.create("duel", json!({ "spec": spec }));
+    let (id, players) = (created.status.id, created.passes.iter().zip([true, false]));
+    let play = |(pass, is_sound)| std::thread::spawn(sit(pass, Options::default(), is_sound));
+    let _players = Vec::from_iter(players.map(play));
+    let room = api.status_once(id, |it| !it.room.postmortems.is_empty()).room;
+    let get = |side: &str| api.call(&format!("GET /v1/matches/{id}/divergences/0/states/{side}"));
+    let side = room.postmortems[0].sides[0].hash.to_string();
+    get(&side).assert_refused(409, ProblemCode::Conflict, "may still come");
+    get("0123456789abcdef").assert_refused(404, ProblemCode::NotFound, "no state");
+    post(&api, id, "end", None, json!({})).bytes();
+    api.status_once(id, |it| it.replicas.is_empty());
+    let is_final = |it: &Answer| ![409, 503].contains(&it.status);
+    let last = until("the answer is final", || Some(get(&side)).filter(is_final));
+    last.assert_refused(404, ProblemCode::NotFound, "no state");
 }
