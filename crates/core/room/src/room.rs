@@ -1,6 +1,7 @@
 //! The replicated half of a match. It holds no turns, so its size does not depend on the match's
 //! age.
 
+use crate::announcements::Announcement;
 use crate::officials::{ImposedPause, Order, OrderError};
 use crate::record::Note;
 use crate::report_log::ReportLog;
@@ -351,6 +352,13 @@ impl Room {
         seat.0 < self.spec.seats
             && !(self.state.attendance.leaving | self.state.left).contains(seat)
             && self.state.officials.is_last_reissue(seat, generation, token)
+    }
+
+    /// Whether this is a copy of the assignment that gave a seat its present player.
+    pub fn is_last_assignment(&self, key: u64, announcement: &Announcement) -> bool {
+        announcement.seat().is_some()
+            && self.state.announcements.is_repeat(key, announcement) == Ok(true)
+            && self.announced_turn(key, announcement.seat()).is_ok()
     }
 
     /// The snapshots that have been withdrawn, but for the first `told`, which then counts them all.

@@ -10,7 +10,7 @@ use crate::interface::InArchive;
 use crate::leader::state::{Leading, Led};
 use crate::leader::waiters::{Asker, Operation, Waiter, close};
 use crate::storage::refusals::Request;
-use ironfield_core_room::Order;
+use ironfield_core_room::{Order, Room};
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::format::{Format, Needs};
@@ -24,6 +24,19 @@ const WAITERS_MAX: usize = 16_384;
 
 /// How long an id holds its place in the group without being created.
 const RESERVATION: Duration = Duration::from_secs(5);
+
+/// The answer to a copy of the order that gave a seat its present pass. A hold may be waiting for that very seat.
+fn repeated_answer(room: &Room, call: &Call) -> Option<Operation> {
+    let Call::Officiate(id, ref order) = *call else { return None };
+    match *order {
+        Order::Announce { needs, key, ref announcement, .. } => {
+            // Whether a held match has ended is in doubt.
+            let is_copy = !room.is_ended() && room.is_last_assignment(key, announcement);
+            is_copy.then_some(Operation::Announced(needs, id, key, order.seat()))
+        }
+        _ => room.is_last_reissue(order).then_some(Operation::Status(id)),
+    }
+}
 
 impl Leading<'_> {
     /// Gives out an unused match id in this group, and holds a place for it for a few seconds.
@@ -78,16 +91,15 @@ impl Leading<'_> {
         if self.leader.waiters.len() >= WAITERS_MAX {
             return Err(Refusal::Full);
         }
+        let mut repeated = None;
         if let Call::Officiate(id, _) | Call::End(id) = *call
             && let Ok((_, hosted)) = self.state.find(id)
         {
             match (&hosted.held, &hosted.cut_off) {
-                // The seat's old passes are dead, so the hold may be waiting for this very answer.
-                (Some(_), _) if matches!(call, Call::Officiate(_, order) if hosted.room.is_last_reissue(order)) =>
-                {
-                    return self.try_call(call_id, &Call::Inspect(id));
+                (Some(_), _) => {
+                    repeated =
+                        Some(repeated_answer(&hosted.room, call).ok_or_else(|| self.held())?);
                 }
-                (Some(_), _) => return Err(self.held()),
                 (_, Some(_)) => return Err(Refusal::NoEffect("the match was cut off".into())),
                 _ => {}
             }
@@ -98,6 +110,7 @@ impl Leading<'_> {
             self.cx.require_format(Format(2), "a create cannot name a `region`")?;
         }
         let (command, operation) = match *call {
+            _ if let Some(operation) = repeated => (None, operation),
             Call::Inspect(id) | Call::Recording(id) | Call::End(id) | Call::Officiate(id, _)
                 if self.state.may_have_lost(id) =>
             {

@@ -1222,6 +1222,18 @@ fn a_held_room_answers_the_retry_of_a_reissue_that_it_has_saved() {
 }
 
 #[test]
+fn a_held_room_answers_the_retry_of_an_assignment_that_it_has_saved() {
+    let mut story = Story::with_every_seat_open();
+    story.assign(Seat(0)).unwrap();
+    story.cut_power();
+    for other in [Seat(1), Seat(9)] {
+        assert!(matches!(story.assign(other), Err(Refusal::Held(_))));
+    }
+    let answer = story.assign(Seat(0));
+    assert!(matches!(&answer, Ok(Reply::Announced(_, 0, status)) if status.held), "{answer:?}");
+}
+
+#[test]
 fn a_late_create_does_not_make_a_match_again_that_was_archived_after_the_backups() {
     let mut story = Story::playing();
     let backups = story.cell.disks.clone();
