@@ -118,6 +118,7 @@ impl Builds {
             let is_due = self.have_all_reached(machine, reached, format);
             oracle.expect("formats", is_due, || format!("format {format} was used too soon"));
             oracle.tally.add(tally::FORMATS_ACTIVATED, (format > self.first).into());
+            oracle.on_newer_format();
             self.in_use = format;
         }
     }

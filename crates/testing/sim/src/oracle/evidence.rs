@@ -21,6 +21,8 @@ pub struct Postmortems {
     archived: BTreeSet<(MatchId, EvidenceId)>,
     /// The seat of the first match whose game has a bug, and when the faults end.
     planted: Option<(Seat, Time)>,
+    /// When the cell first used a format that has postmortems.
+    left_format_1_at: Option<Time>,
 }
 
 impl Oracle {
@@ -32,6 +34,10 @@ impl Oracle {
             self.postmortems.planted =
                 seat.map(|it| (Seat(it as u8), Time::ZERO + scenario.heal_at));
         }
+    }
+
+    pub fn on_newer_format(&mut self) {
+        self.postmortems.left_format_1_at.get_or_insert(self.now);
     }
 
     pub fn on_parts(
@@ -97,11 +103,14 @@ impl Oracle {
         if !had_time || !model.is_archived || self.may_have_forgotten(0) {
             return Ok(());
         }
+        let was_too_soon =
+            self.postmortems.left_format_1_at.is_none_or(|at| model.closed(told) < at);
+        let promise = if was_too_soon { super::FOUNDED_IN_FORMAT_1 } else { "evidence" };
         for report in model.reports.iter().filter(|it| it.turn == turn) {
             for kind in [EvidenceKind::Parts, EvidenceKind::State] {
                 let wanted = EvidenceId { turn, side: report.hash, kind };
                 let is_there = self.postmortems.archived.contains(&(id, wanted));
-                require("evidence", is_there, || format!("{wanted:?} is not in the archive"))?;
+                require(promise, is_there, || format!("{wanted:?} is not in the archive"))?;
             }
         }
         let last = model.reports.iter().filter(|it| it.seat == seat).max_by_key(|it| it.turn);
