@@ -550,7 +550,7 @@ A violation that the oracle can show to be a known issue is named by its id. It 
 | 8052082 of `--restarts`, 20 of `--upgrade` | **A sound match was cut off** when its leader changed during a hold. | [Fixed](bugs/an-edge-forgot-its-players-links-in-a-hold.md). |
 | 8041846 of `plain,forget,officials` | A match whose group had gone got a bare 503 for ever. | [Fixed](bugs/bystanders-sent-callers-round-for-a-lost-group.md). |
 | 8100173 of `plain,losses,forget,viewers` | A viewer of a match with lost turns waited for ever. | [Fixed](bugs/an-origin-called-a-lost-match-live.md). |
-| 44 and 311 of `plain,departures,founding`, 941058 | A host got a group between the answers that cleared it and its removal. | [Fixed](bugs/a-leaving-host-was-given-a-group-and-removed.md). |
+| 44 and 311 of `plain,departures,founding` | A host got a group between the answers that cleared it and its removal. | [Fixed](bugs/a-leaving-host-was-given-a-group-and-removed.md). |
 | 16 of 651 of that mix | A key group that had never run was not founded again. | [Fixed](bugs/successors-of-removed-hosts-passed-for-erased-disks.md), but for 319, whose successors apparently lost power before they had saved anything. That is `founding-stalls`. |
 | 8200449, 8200564 and 8200634 of `plain,backups,officials`, and probably 740123 | Backups undid an order to pause or resume. | `backup-revives-a-pass`. |
 | 8200659 of that mix | One seat stayed away after a power cut, and the other had restarted. | `snapshots-confirm-nothing`. |
@@ -563,7 +563,49 @@ A violation that the oracle can show to be a known issue is named by its id. It 
 | 7016143, 7000525, 7027268, 7020954 | Apparently a former member's view was believed, handovers started a hold again, and a sealed replica lacked a segment that another had as entries. | Fixed earlier, and not seen since. |
 | 601 of `plain,departures,founding` | A sealed match was archived, and the hosts with its sound segments were removed. The last replica told a spectator that the turns were lost. | [Fixed](bugs/a-leaving-replica-took-a-seals-last-segments.md). |
 | 8053337 of `plain,sizes,officials` | A host was destroyed 31 ms after a new cell's start. The cell stayed in format 1, and took no match of nine seats. | `founded-in-format-1`. |
-| 8051187 of `--overload` | A spectator's join was stuck for over 10 s. | Apparently the known slow join in an overload. |
-| 8052435 of `plain,sizes` | A spectator of 250 seats at 1 Hz, which had caught up, was not level when the check looked. | Not traced. |
+| 8051187 of `--overload` | A spectator's join was stuck for over 10 s. | [Traced later](#the-sweep-from-9000000). |
+| 8052435 of `plain,sizes` | A spectator of 250 seats at 1 Hz, which had caught up, was not level when the check looked. | [Fixed](bugs/shuffled-packets-passed-for-congestion.md). |
 | 7001149 | A group was founded with a mute host as its absent voter, and another of its disks then went back. Apparently that was one fault more than the scenario allows. | Not seen since. |
 | 7007014, 7013762, 7023157 | A cell made no match after two lost disks, a false stall, and a viewer that reloaded again and again. | Not traced, and not seen since. |
+
+## Operators' commands
+
+`--mix plain,gentle,commands` gives `give-up`, its undo, `accept-loss` and the request of `decommission` at random hosts, by the API's own `OrderCase`. They race, cross cuts, lose calls
+and answers, arrive late, die with their host and are repeated. The oracle reads only the disks. A success must be on one already, and a refusal on none. After the faults all disks must agree,
+on something that a command made so and no later success undid. `accept-damage`, `init`, `drain`, the removal itself and the API's own steps are not covered.
+
+It found [one bug](bugs/a-refused-undo-took-back-a-loss.md). Random seeds seldom notice a wrong outcome: two planted bugs failed 7 and 1 of 500. So scripts interrupt an order at each moment, and those notice both.
+
+## The sweep from 9,000,000
+
+111,000 seeds of `--all` ran in batches, on five builds in turn, and 38 failed.
+
+The commit is f3cbd676 unless another is named. `--all` had 53 modes until 775c9833, and has 59 since.
+
+| Seeds | What really happened | State |
+|---|---|---|
+| 9078210 (775c9833) | **A group went on without a committed entry.** | [Fixed](bugs/a-log-that-was-set-aside-counted-as-sound.md). |
+| 9079187 (775c9833) | **A group went back to an old log.** | [Fixed](bugs/damage-took-a-tombstone-unnoticed.md). |
+| 9034216, 9041791 | **A player never had an input saved again.** | [Fixed](bugs/a-player-never-moved-to-its-standby.md). |
+| 9032399 | Two joiners never got a snapshot. | [Fixed](bugs/two-rooms-evicted-each-others-snapshots.md). |
+| 8052435, and apparently 9044219 | An edge slowed a large match down for no cause. In 9044219 a desync's evidence never arrived. | [Fixed](bugs/shuffled-packets-passed-for-congestion.md). |
+| 941058 of `plain,departures` | A host founded the key group just before its removal. | [Fixed](bugs/a-leaving-host-founded-the-key-group-on-itself.md). |
+| 636975 (0a8c22aa) | A sealed replica gave a `first_seq` of 0. | Fixed in 076e0102. That change alone cures the seed. |
+| 9004768 | Backups undid a loading. | Fixed in dbb974f6. |
+| 940282 of `plain,departures` (4a86df93) | A cell that `init` founded took the newest format at once. | The check was mended in a25bcbd6. |
+| 665219 (d07bd859) | A dropped player returned to leave, in the very turn that the assignment named. The refusal was right. | The official retries, and the turns must show that the seat was in play. |
+| 1306 of `plain,backups,officials`, 9017222, 9041124 | After a hold, a lobby rightly waited for its absent seat. | The limit has that wait added, up to the start timeout and the time to load. |
+| 9059622 (05235d63), 9075217, 9099938 (775c9833) | A hold rightly waited ten minutes for a seat whose absence would end the match. | That time is skipped, and the match must then end. |
+| 8060679, 9020069 | The matchmaker gave up a match with no trace. Its hosts returned, and nobody ended it. | It must now be ended and archived. |
+| 9002212 of `plain,forget,saves` | A spectator of an archived match waited for its group, of which only a lost host had a trace. Seed 235 above had that symptom, but cannot be repeated. | Such clients wait until `accept-damage`. The check allowed that, but counted the lost host's replica. |
+| 9001339 | An emptied host first heard a host on another cell's directory, and joined that cell. | The simulated operator empties it again. |
+| 9031390 | A replica asks every holder once more before it calls turns lost. At 1.5 s a round trip, the edge has sent the client away by then. | `far-replica-hides-lost-turns`. |
+| 9001342 of `plain,departures,losses,forget,witness` (a16105c8) | Hosts 1 and 2 never heard each other, so the votes for a new key group were never unanimous. | `sealed-keys-await-a-link`. |
+| 8051187 of `--overload` (a0372acd) | A handshake took 2.9 s, and the SDK apparently lengthened its waits as for a path that long. | `join-waits-at-a-slow-edge`. |
+| 9042737 | A client had two turns 7 ms before their leader published them, apparently from a follower. | `stall-ends-late`. |
+| 9010678, 9017327 | A seat stayed away after a power cut, and the others lacked over 3 s of turns. | `snapshots-confirm-nothing`. |
+| 9002567, 9014325, 9045443, 9047185, and 9072875 and 9094589 (775c9833) | A host was lost in a cell's first 100 ms. | `founded-in-format-1`. |
+| 9026532, 9029445, 9039144, 9043492 | A cell that had made no match awaited `init`. In 9029445 only one disk was harmed. | `founding-stalls`. |
+| 9090978 (775c9833) | A match played on after unnoticed backups, and was then sealed on a backup of the history that it had lost. | `backup-passes-for-power-cut`. |
+| 9091950 (775c9833) | A replica that was sealed, apparently on an old backup, let a revoked pass read. | `backup-revives-a-pass`, as are the seeds that this table leaves out. |
+| 9103513 (775c9833) | After an outage at the founding, the key group waited for a dead host that was no member. Apparently too few voters had saved a log. | `reboot-beside-dead-host`. |
