@@ -369,6 +369,7 @@ impl Cell {
             Job::ArchiveEvidence { task, .. } => Done::EvidenceArchived { task, ok: true },
             Job::ArchiveSnapshot { task, .. } => Done::SnapshotArchived { task, ok: true },
             Job::ReadSnapshot(task) => Done::SnapshotRead { task, packed: None },
+            Job::Witness { to_store, .. } => Done::Witnessed(Some(to_store.unwrap_or_default())),
         })
     }
 }

@@ -23,6 +23,9 @@ which made the match again under the same id, with other turns. That was the sib
 The command `GiveUpLost` puts the id in the group's state for good, and a `Create` of it is refused. No client hears that a lost match is cut off until that is committed.
 If a retry is ahead of it in the log, it does nothing, and the client asks again and is heard by the hold.
 
+A review showed that the API's 409 needs the same, or a retry took it back. Its requests add ids only while the list has under 65,536, since those may be made up, and get a 503 after that.
+`a_lost_match_is_not_made_again_once_a_backend_has_heard_that_it_is_cut_off` failed without this.
+
 The leader also proposes it when a player asks for a held match whose loading has stood still for 10 s. The API no longer issues a seat's pass during a loading, so after a
 true power cut no such player exists.
 

@@ -6,15 +6,13 @@
 use crate::feeds::Feed;
 use crate::group::command::{self, Command};
 use crate::group::state::State;
+use crate::storage::notes::Witnessed;
 use bytes::Bytes;
 use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{Link, MatchId, Seat, TurnNumber};
 use std::collections::BTreeMap;
 
 const WITNESSES_NEEDED: usize = 2;
-
-/// How many turns the players of each room have shown to be committed, and the link of the last.
-pub type Witnessed = BTreeMap<MatchId, (TurnNumber, Link)>;
 
 #[derive(Default)]
 pub struct LastTurns {

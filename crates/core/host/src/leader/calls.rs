@@ -38,6 +38,9 @@ fn repeated_answer(room: &Room, call: &Call) -> Option<Operation> {
     }
 }
 
+/// A backend may ask for ids that it has made up, so its requests fill a group's list of lost matches only this far.
+const LOST_MAX: usize = 1 << 16;
+
 impl Leading<'_> {
     /// Gives out an unused match id in this group, and holds a place for it for a few seconds.
     pub fn allocate(&mut self) -> MatchId {
@@ -118,7 +121,11 @@ impl Leading<'_> {
                     return Err(Refusal::Unavailable);
                 }
                 let why = "the match was cut off, and none of its turns was kept: its hosts have gone back to disks from before it was created";
-                (None, Operation::Refuse(Refusal::NoEffect(why.into())))
+                let command = self.give_up_lost(id);
+                if command.is_some() && self.state.lost_count() >= LOST_MAX {
+                    return Err(Refusal::Unavailable);
+                }
+                (command, Operation::Refuse(Refusal::NoEffect(why.into())))
             }
             Call::Claim { key, request, candidate } => {
                 (Some(Command::Claim { key, request, candidate }), Operation::Key)
@@ -197,6 +204,13 @@ impl Leading<'_> {
         Ok(())
     }
 
+    /// What must be saved before anyone hears that a lost match is cut off. A retry of its creation would
+    /// otherwise give it other turns.
+    fn give_up_lost(&self, id: MatchId) -> Option<Command<'static>> {
+        let needs = Needs::met_by(self.cx.formats.in_use)?;
+        (!self.state.has_given_up(id)).then_some(Command::GiveUpLost(needs, id))
+    }
+
     /// Tells an edge that there is no such match, or that none of its turns was kept, once this replica
     /// has confirmed that it still leads. A client takes that answer as final.
     pub(super) fn deny_once_confirmed(&mut self, feed: Feed, id: MatchId) {
@@ -214,12 +228,10 @@ impl Leading<'_> {
         };
         let asker = Asker::Edge(feed, Box::new(answer));
         let waiter = Waiter { asker, until: self.cx.now + CALL_TIMEOUT };
-        // A retry of its creation would otherwise give it other turns, once its players have gone.
-        let is_news = is_lost && !self.state.has_given_up(id);
-        let Some(needs) = Needs::met_by(self.cx.formats.in_use).filter(|_| is_news) else {
+        let Some(command) = self.give_up_lost(id).filter(|_| is_lost) else {
             return self.leader.waiters.unconfirmed.push(waiter);
         };
-        match self.consensus.propose(&Command::GiveUpLost(needs, id), self.cx) {
+        match self.consensus.propose(&command, self.cx) {
             Some(index) => self.leader.waiters.by_index.push_back((index, waiter)),
             None => waiter.refuse(None, self.cx),
         }

@@ -9,12 +9,11 @@
 use crate::cell::ages::{Age, INCARNATIONS_KEPT};
 use crate::cell::incarnation::Incarnation;
 use crate::cell::register::Register;
-use crate::group::last_turns::Witnessed;
 use crate::ids::BatchNumber;
 use crate::recovery::answer::Tombstone;
 use crate::recovery::caveats::Caveats;
 use ironfield_protocol::format::Needs;
-use ironfield_protocol::{FoundingId, GroupId, NodeId};
+use ironfield_protocol::{FoundingId, GroupId, Link, MatchId, NodeId, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -72,6 +71,9 @@ pub enum Note {
     /// The last turns that players have confirmed to a sealed replica. It follows each `Base`.
     Witnessed(Needs<3>, GroupId, Witnessed),
 }
+
+/// How many turns the players of each room have shown to be committed, and the link of the last.
+pub type Witnessed = BTreeMap<MatchId, (TurnNumber, Link)>;
 
 /// What a host remembers that belongs to no group.
 #[derive(Clone, Default, Serialize, Deserialize)]

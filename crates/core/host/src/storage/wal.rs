@@ -10,7 +10,6 @@
 use crate::cell::ages::{Age, Ages};
 use crate::cell::incarnation::Incarnation;
 use crate::cell::register::Register;
-use crate::group::last_turns::Witnessed;
 use crate::group::tablets::Tablet;
 use crate::ids::BatchNumber;
 use crate::interface::Effect;
@@ -22,7 +21,7 @@ use crate::recovery::caveats::Caveats;
 use crate::recovery::damage::{Damage, Extent};
 use crate::storage::doubt::{Doubt, Loss};
 use crate::storage::logged_tablets::{Logged, LoggedTablets};
-use crate::storage::notes::{Note, Notes, Stamp};
+use crate::storage::notes::{Note, Notes, Stamp, Witnessed};
 use bytes::Bytes;
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{Digest, GroupId, NodeId, Time, frame};

@@ -1117,6 +1117,15 @@ fn a_match_that_was_created_after_the_backups_is_said_to_be_cut_off_and_is_not_d
 }
 
 #[test]
+fn a_lost_match_is_not_made_again_once_a_backend_has_heard_that_it_is_cut_off() {
+    let (mut story, id) = with_a_match_lost(|_, _| {});
+    for call in [Call::Inspect(id), create_call(id, MatchSpec::default()), Call::Inspect(id)] {
+        let answer = story.call(call);
+        assert!(matches!(answer, Err(Refusal::NoEffect(_))), "{answer:?}");
+    }
+}
+
+#[test]
 fn a_lost_match_that_is_made_again_before_any_player_has_asked_for_it_is_held() {
     let (mut story, id) = with_a_match_lost(|_, _| {});
     let Ok(Reply::Status(again)) = story.call(create_call(id, MatchSpec::default())) else {
