@@ -578,7 +578,7 @@ It found [one bug](bugs/a-refused-undo-took-back-a-loss.md). Random seeds seldom
 
 ## The sweep from 9,000,000
 
-111,000 seeds of `--all` ran in batches, on five builds in turn, and 38 failed.
+129,000 seeds of `--all` ran in batches, on six builds in turn, and 42 failed. The table has those below 9,111,000.
 
 The commit is f3cbd676 unless another is named. `--all` had 53 modes until 775c9833, and has 59 since.
 

@@ -13,7 +13,7 @@ Old advice said that the other edges were down. That is ignored in an outage, bu
 
 ## Fix
 
-Attempts expire before the standby is considered. Every SDK shares this code.
+Attempts expire before the standby is considered. C and C# share that code. The TypeScript SDK is unchanged: in the same script its longer attempts overlap, so it dials every edge.
 
 ## Test
 
