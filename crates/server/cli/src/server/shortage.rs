@@ -55,13 +55,10 @@ pub async fn start_again(error: &anyhow::Error) {
     }
 }
 
+/// It goes by the command line, since an upgrade may have deleted the file that is running.
 fn replace_process() -> std::io::Error {
     let mut arguments = std::env::args_os();
-    let name = arguments.next().unwrap_or_default();
-    match std::env::current_exe() {
-        Ok(program) => Command::new(program).arg0(name).args(arguments).env(MARK, "1").exec(),
-        Err(error) => error,
-    }
+    Command::new(arguments.next().unwrap_or_default()).args(arguments).env(MARK, "1").exec()
 }
 
 fn mask_stop_signals(how: libc::c_int) {

@@ -21,6 +21,27 @@ fn a_host_starts_by_itself_once_a_shortage_of_descriptors_is_over() {
     let mut lab = Lab::new(false);
     lab.preload("no_descriptors");
     short_of_descriptors(&mut lab, "touch shortage");
+    end_shortage(&mut lab);
+}
+
+#[test]
+fn a_host_that_is_short_of_descriptors_starts_though_its_program_is_replaced_meanwhile() {
+    let mut lab = Lab::new(false);
+    lab.preload("no_descriptors");
+    short_of_descriptors(&mut lab, r#"cp "$0" program && touch shortage && exec ./program "$@""#);
+    std::os::unix::fs::symlink(BINARY, lab.path("newer")).unwrap();
+    std::fs::rename(lab.path("newer"), lab.path("program")).unwrap();
+    // The program that was replaced must itself try once more.
+    let tries = |lab: &Lab| {
+        std::fs::read_to_string(lab.path("node-1.log")).unwrap().matches("again").count()
+    };
+    let before = tries(&lab);
+    until("it tries again", || (tries(&lab) > before).then_some(()));
+    end_shortage(&mut lab);
+}
+
+/// Ends it, and waits for host 1 to found a cell with the others.
+fn end_shortage(lab: &mut Lab) {
     std::fs::remove_file(lab.path("shortage")).unwrap();
     for id in [2, 3] {
         let peers = [1, 2, 3].map(|id| lab.as_peer(id));
