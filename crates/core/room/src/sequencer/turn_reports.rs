@@ -71,7 +71,7 @@ impl TurnReports {
             ReportEntry::Report { seat, hash, .. } => return self.add_report(seat, hash),
             ReportEntry::Flagged { suspects, .. } | ReportEntry::FlaggedWide { suspects, .. } => {
                 self.dissent().note_flag(suspects);
-                self.dissent().was_tied = self.minority().is_none();
+                self.dissent().was_tied = suspects.covers(self.reporters);
             }
         }
         true

@@ -675,3 +675,21 @@ fn liars_who_differ_and_report_first_are_outvoted_once_the_others_report() {
         assert_eq!(minorities, [seats(&[]), seats(&[0, 1])]);
     }
 }
+
+#[test]
+fn liars_who_split_two_to_one_are_outvoted_though_their_flags_pile_up() {
+    let mut table = Table::playing(spec(200));
+    table.run_through(1000);
+    [(0, 13), (1, 13), (2, 14)].into_iter().for_each(|(seat, lie)| table.report(seat, 1000, lie));
+    table.run(15);
+    for turn in 900..990 {
+        table.report(0, turn, 13);
+        table.report(1, turn, 13 + u64::from(turn % 2));
+    }
+    table.run(5);
+    (3..200).for_each(|seat| table.report(seat, 1000, TRUE));
+    table.run(10);
+    let flags = table.flags();
+    let last = flags.iter().rfind(|it| it.1.turn == 1000).unwrap();
+    assert_eq!(last.1.minority, seats(&[0, 1, 2]));
+}
