@@ -72,6 +72,8 @@ pub(super) struct Lifecycle {
     abandoned_from: Time,
     /// The start of the part of the present wait, pause or ending that is not yet saved.
     since: Time,
+    /// How much of a lobby's saved wait came before its last substitution. Format 3 drops that from the state itself.
+    forgiven_ms: u32,
     /// The first turn for which a missing report counts as overdue.
     lag_from: TurnNumber,
     next_review: Time,
@@ -103,6 +105,7 @@ impl Lifecycle {
             settled_at: if was_anyone_connected { now + RECONNECT_GRACE } else { now },
             abandoned_from: if is_new { now } else { now + RECOVERY_GRACE },
             since: now,
+            forgiven_ms: 0,
             lag_from: state.turns,
             next_review: now,
             last_tick: now,
@@ -253,7 +256,7 @@ impl Lifecycle {
     /// Counts a seat's absence from now, because the time so far was its former player's.
     pub fn restart_absence(&mut self, now: Time, seat: Seat, state: &MatchState) {
         if state.phase == Phase::Waiting {
-            self.since = now;
+            (self.since, self.forgiven_ms) = (now, state.waited_ms);
         }
         self.away_since[seat] = now;
     }
@@ -261,7 +264,7 @@ impl Lifecycle {
     /// Begins to wait for the player to whom a seat has just been assigned.
     pub fn expect_newcomer(&mut self, now: Time, seat: Seat, state: &MatchState) {
         if state.phase == Phase::Waiting {
-            self.since = now;
+            (self.since, self.forgiven_ms) = (now, 0);
         }
         let Attendance { seen, connected, leaving, .. } = &mut self.attendance;
         for seats in [seen, connected, leaving, &mut self.cut_off] {
@@ -444,7 +447,8 @@ impl Lifecycle {
         let loading = (self.staying(state) & self.attendance.seen) - self.attendance.ready;
         let to_load =
             if loading.is_empty() { Duration::ZERO } else { loading_time(spec, state.turns) };
-        let waited = Duration::from_millis(state.waited_ms.into()) + (now - self.since);
+        let saved_ms = state.waited_ms.saturating_sub(self.forgiven_ms);
+        let waited = Duration::from_millis(saved_ms.into()) + (now - self.since);
         (seconds(spec.start_timeout_s) + to_load).saturating_sub(waited)
     }
 

@@ -696,16 +696,35 @@ fn an_assignment_stands_through_a_reissue_until_its_player_is_replaced() {
     }
 }
 
-#[test]
-fn a_substitute_in_a_lobby_has_its_own_time_to_come() {
+fn lobby_with_a_late_substitute(format: Format) -> Table {
     let mut table = lobby(&["ann", "bob"]);
+    table.format = format;
     come(&mut table, 0);
     table.run(580);
     reissue(&mut table, 1, Some("max"));
-    for (ticks, is_no_show) in [(590, false), (20, true)] {
-        table.run(ticks);
-        assert_eq!(table.room.result().seats[1].no_show, is_no_show);
+    table
+}
+
+#[test]
+fn a_substitute_in_a_lobby_has_its_own_time_to_come() {
+    for format in [Format(2), Format::NEWEST] {
+        let mut table = lobby_with_a_late_substitute(format);
+        for (ticks, is_no_show) in [(590, false), (20, true)] {
+            table.run(ticks);
+            assert_eq!(table.room.result().seats[1].no_show, is_no_show);
+        }
     }
+}
+
+/// A known issue. Format 2 cannot save that the wait has begun again.
+#[test]
+#[should_panic(expected = "the substitute has lost its time")]
+fn a_substitute_in_a_lobby_keeps_its_time_through_a_failover_in_format_2() {
+    let mut table = lobby_with_a_late_substitute(Format(2));
+    table.fail_over();
+    come(&mut table, 0);
+    table.run(500);
+    assert!(!table.room.result().seats[1].no_show, "the substitute has lost its time");
 }
 
 #[test]
