@@ -12,12 +12,15 @@ The limit counted requests that only waited in the cache for the same file.
 
 ## Fix
 
-The limit is in a second server, between the cache and the nodes. If no node answers, the cache keeps that for a second, since those who waited would otherwise try one after another.
+The limit is in a second server, between the cache and the nodes.
+
+At first the cache also kept a 502 or a 504 for a second. An independent test showed that `proxy_cache_lock` does not cover the expired entry: after one 504,
+256 of 320 viewers reached the nodes, and the rest were refused. That was undone.
 
 ## Test
 
-`nginx_lets_a_crowd_on_one_address_wait_for_one_file`.
+`nginx_lets_a_crowd_on_one_address_wait_for_one_file`, whose crowd comes after a 504.
 
 ## Cost
 
-nginx needs a port on loopback, and two more connections for each miss. A file can fail for up to 2 s after the nodes are back.
+nginx needs a port on loopback, and two more connections for each miss. While no node answers, those who wait for one file try one after another.

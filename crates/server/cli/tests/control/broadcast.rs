@@ -133,22 +133,28 @@ fn nginx_does_not_hide_origins_that_hang_nor_let_one_address_fill_their_queues()
     // One viewer's request is always under way, which is what lets nginx give the others the old head.
     let is_done = AtomicBool::new(false);
     let (is_done, deadline) = (&is_done, Instant::now() + Duration::from_secs(120));
-    let keep_asking = move |file: File| {
-        while !is_done.load(Relaxed) && Instant::now() < deadline {
+    let keep_asking = move |file_of_round: &dyn Fn(u32) -> File| {
+        let rounds = (0..).take_while(|_| !is_done.load(Relaxed) && Instant::now() < deadline);
+        for file in rounds.map(file_of_round) {
             _ = folder.http.get(format!("{}/{file}", folder.url)).send();
             std::thread::sleep(Duration::from_millis(50));
         }
     };
     std::thread::scope(|crowd| {
-        (0..8).for_each(|_| drop(crowd.spawn(move || keep_asking(File::Head))));
-        until("the old head is no longer served", || {
+        (0..8).for_each(|_| drop(crowd.spawn(move || keep_asking(&|_| File::Head))));
+        let all_fail = || {
             let asks = [(); 8].map(|()| {
                 crowd.spawn(|| folder.http.get(format!("{}/head.bin", folder.url)).send())
             });
             let answers = asks.map(|ask| ask.join().unwrap());
             answers.iter().flatten().all(|it| it.status().is_server_error()).then_some(())
-        });
-        (0..260).for_each(|turn| drop(crowd.spawn(move || keep_asking(turns(turn, 1)))));
+        };
+        // A round that straddles the head's expiry can take the whole wait, since its requests fail one by one.
+        until("the old head is no longer served", || all_fail().or_else(all_fail));
+        // Only a new file is sure to reach the nodes, whatever the cache makes of a failure.
+        for viewer in 0..260 {
+            crowd.spawn(move || keep_asking(&|round| turns(260 * round + viewer, 1)));
+        }
         until("the address is limited", || {
             let log = std::fs::read_to_string(lab.path("nginx.log")).unwrap();
             log.contains("limiting connections").then_some(())
@@ -164,6 +170,11 @@ fn nginx_lets_a_crowd_on_one_address_wait_for_one_file() {
     let pass = broadcast(&api, api.create_running("final"), json!({ "caches": [cache.url] }));
     let Folder { http, url, .. } = Folder::new(&lab, &cache.url, &pass);
     (1..=3).for_each(|host| lab.signal(host, libc::SIGSTOP));
+    // Their file has failed before, and long enough ago for the cache to try it again.
+    let time_out = |turn| http.get(format!("{url}/{}", turns(turn, 1))).send();
+    for turn in [0, 1] {
+        until("the nodes give no answer", || time_out(turn).ok().filter(|it| it.status() == 504));
+    }
     let ask = |_| {
         let request = http.get(format!("{url}/{}", turns(0, 1)));
         // On a busy machine, so many handshakes at once may time out.
@@ -175,6 +186,8 @@ fn nginx_lets_a_crowd_on_one_address_wait_for_one_file() {
         )
     };
     let crowd = Vec::from_iter((0..320).map(ask));
+    (2..4).for_each(|turn| _ = time_out(turn));
+    (1..=3).for_each(|host| lab.signal(host, libc::SIGCONT));
     until("every viewer has had an answer, or has given up", || {
         let is_over = crowd.iter().all(JoinHandle::is_finished);
         let log = std::fs::read_to_string(lab.path("nginx.log")).unwrap();

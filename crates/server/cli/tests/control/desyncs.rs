@@ -143,13 +143,16 @@ fn a_sides_state_is_denied_only_once_its_match_has_left_its_hosts() {
     let play = |(pass, is_sound)| std::thread::spawn(sit(pass, Options::default(), is_sound));
     let _players = Vec::from_iter(players.map(play));
     let room = api.status_once(id, |it| !it.room.postmortems.is_empty()).room;
-    let get = |side: &str| api.call(&format!("GET /v1/matches/{id}/divergences/0/states/{side}"));
+    let get = |side: &str| {
+        let line = format!("GET /v1/matches/{id}/divergences/0/states/{side}");
+        until(&line, || Some(api.call(&line)).filter(|it| it.status != 503))
+    };
     let side = room.postmortems[0].sides[0].hash.to_string();
     get(&side).assert_refused(409, ProblemCode::Conflict, "may still come");
     get("0123456789abcdef").assert_refused(404, ProblemCode::NotFound, "no state");
     post(&api, id, "end", None, json!({})).bytes();
     api.status_once(id, |it| it.replicas.is_empty());
-    let is_final = |it: &Answer| ![409, 503].contains(&it.status);
+    let is_final = |it: &Answer| it.status != 409;
     let last = until("the answer is final", || Some(get(&side)).filter(is_final));
     last.assert_refused(404, ProblemCode::NotFound, "no state");
 }

@@ -2,6 +2,7 @@
 
 use crate::lab::{Lab, root, tool, until};
 use ironfield_loadtest::cluster::ChildGuard;
+use std::process::Command;
 
 pub struct Nginx {
     pub url: String,
@@ -28,7 +29,10 @@ impl Nginx {
             "daemon off; master_process off; pid nginx.pid; events { worker_connections 2000; }";
         std::fs::write(lab.path("nginx.conf"), format!("{main} http {{ {temporary}\n{site} }}"))
             .unwrap();
-        let mut nginx = tool("nginx");
+        // Many systems allow 1,024 descriptors at first, and with no master process nginx raises no limit.
+        let mut nginx = Command::new("sh");
+        nginx.args(["-c", r#"ulimit -Sn "$(ulimit -Hn)" && exec "$0" "$@""#]);
+        nginx.arg(tool("nginx").get_program());
         nginx.args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(lab.path(""));
         let mut process = lab.spawn(nginx, "nginx");
         until("nginx listens", || {
