@@ -226,6 +226,7 @@ impl Sim<'_> {
         if now > self.heal_at + RUN_MIN {
             self.matchmakers.iter_mut().for_each(|it| it.follow_up(&mut self.world));
         }
+        let is_whole = problem.is_none();
         let undone = problem.or_else(|| self.unfinished_match());
         let may_be_held = !self.world.oracle.causes.rolled_back.is_empty();
         if may_be_held && now > self.heal_at + SKIP_AFTER && self.world.skipped < SKIP_MAX {
@@ -234,7 +235,12 @@ impl Sim<'_> {
         self.finished = undone.is_none() && now > self.heal_at + RUN_MIN;
         if let Some(undone) = undone.filter(|_| now > self.heal_at + RUN_MAX) {
             let states: Vec<_> = self.matchmakers.iter().map(|it| it.state).collect();
-            self.fail_unfinished("whole", format!("{undone}; the matches are in {states:?}"));
+            let what = format!("{undone}; the matches are in {states:?}");
+            match is_whole {
+                true => self.fail_unfinished("whole", what),
+                // No known issue of a match explains that.
+                false => self.world.oracle.fail("whole", what),
+            }
         }
     }
 

@@ -230,6 +230,19 @@ fn creates_share_a_new_clusters_first_search() {
     assert!(cluster.searches < 50 * 49, "{}", cluster.searches);
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "the creates have not shared their search")]
+fn a_burst_of_creates_shares_a_slow_first_search() {
+    let mut cluster = Cluster::of(50);
+    let mut tries = Vec::from_iter((0..500).map(|key| begin(wanted(key), &cluster.list, "")));
+    for call in 1..=110 {
+        tries.retain_mut(|it| cluster.advance(it, Time::ZERO + Duration::from_millis(300 * call)));
+    }
+    assert_eq!(cluster.matches.len(), 500);
+    assert!(cluster.searches < 3 * 50 * 49, "the creates have not shared their search");
+}
+
 #[test]
 fn keys_that_named_their_cell_do_not_prolong_the_first_search() {
     let mut cluster = Cluster::of(4);
