@@ -278,3 +278,27 @@ fn a_match_that_has_lost_its_end_and_a_segment_is_released_once_its_group_is_sea
     assert!(cell.archived.contains(&id));
     assert_eq!(hosts.map(|host| cell.stats(host).segments_missing), [0; 3]);
 }
+
+/// The known issue `far-replica-hides-lost-turns`. An edge sends a client away that has waited for 4.5 s.
+#[test]
+#[should_panic(expected = "the edge gives up first")]
+fn a_joiner_is_told_of_lost_turns_in_time_though_the_replicas_are_far_apart() {
+    let is_told_in_time = |one_way_ms| {
+        let (mut cell, id, hosts) = match_with_a_lost_segment();
+        cell.lags.extend(hosts.map(|host| (host, crate::ms(one_way_ms))));
+        cell.run_ms(60_000);
+        let (leader, urgency) = (cell.raft_leaders(id)[0], Urgency::Spectator);
+        // The second request comes during the round of asking that the first has begun.
+        for (feed, wait_ms) in [(FeedId(1000), 100), (FeedId(1001), 4500)] {
+            cell.tell(leader, &ToHost::Open { feed, match_id: id, from: None, urgency });
+            cell.tell(leader, &ToHost::Fetch { feed, from: 0, urgency });
+            cell.run_ms(wait_ms);
+        }
+        let in_time = cell.lost_pages.len();
+        cell.run_ms(3000);
+        assert_eq!(cell.lost_pages, [0, 0]);
+        in_time == 2
+    };
+    assert!(is_told_in_time(100));
+    assert!(is_told_in_time(750), "the edge gives up first");
+}

@@ -78,3 +78,30 @@ fn a_late_proposal_replaces_no_key_group_that_is_in_use() {
         assert_eq!(claim(&mut cell, &others, 2), first, "seed {seed}");
     }
 }
+
+/// The known issue `sealed-keys-await-a-link`. Hosts 3 and 4 hear every vote, but only host 1 may propose.
+#[test]
+#[should_panic(expected = "one cut link keeps the cell without keys")]
+fn a_sealed_key_group_is_replaced_though_the_lowest_host_cannot_reach_another() {
+    let takes_a_key = |is_cut: bool| {
+        let (mut cell, all) = (Cell::new(4), [1, 2, 3, 4].map(NodeId));
+        let keys = cell.overview(all[0]).groups.remove(0);
+        assert!(claim(&mut cell, &all, 1).is_some());
+        for &host in &keys.replicas[1..] {
+            cell.disks.insert(host, Default::default());
+            cell.start(host);
+        }
+        cell.run_ms(5000);
+        cell.cut_links.extend(is_cut.then_some([all[0], all[1]]));
+        cell.run_ms(5000);
+        cell.call(all[2], Call::AcceptDamage(keys.id)).unwrap();
+        cell.run_ms(30_000);
+        let is_taken = claim(&mut cell, &all, 2).is_some();
+        cell.cut_links.clear();
+        cell.run_ms(10_000);
+        assert!(claim(&mut cell, &all, 2).is_some(), "the link is not the cause");
+        is_taken
+    };
+    assert!(takes_a_key(false));
+    assert!(takes_a_key(true), "one cut link keeps the cell without keys");
+}

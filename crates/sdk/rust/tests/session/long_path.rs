@@ -87,3 +87,21 @@ fn a_joining_player_waits_for_its_first_edge_and_so_does_a_spectator_that_has_re
         assert_eq!(Vec::from_iter(rig.conns.iter().map(|it| it.dialed_ms)), [0, 900]);
     }
 }
+
+/// The known issue `join-waits-at-a-slow-edge`. The edge answers the handshake, and then says nothing.
+#[test]
+#[should_panic(expected = "the joiner stays with a silent edge")]
+fn a_joiner_tries_another_edge_within_ten_seconds_of_a_slow_handshake() {
+    let tries_another = |handshake_ms| {
+        let mut rig = Rig::new(None);
+        rig.wait(handshake_ms);
+        assert!(rig.conns[0].open);
+        rig.session.connected(rig.now, rig.conns[0].id);
+        rig.session.answered(rig.now, rig.conns[0].id);
+        let dialed = rig.conns.len();
+        rig.wait(10_000);
+        rig.conns.len() > dialed
+    };
+    assert!(tries_another(100));
+    assert!(tries_another(2900), "the joiner stays with a silent edge");
+}

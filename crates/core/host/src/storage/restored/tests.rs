@@ -323,3 +323,27 @@ fn a_dropped_replicas_tombstone_outlives_damage_to_its_batch() {
     disk.flush();
     assert_eq!(disk.without(&[0]).notes.notes.tombstone(GROUP), Some(tombstone));
 }
+
+/// The known issue `damage-takes-a-tombstone`. An inventory ends the doubt, but lists no tombstone.
+#[test]
+#[should_panic(expected = "the host passes for one that never had the replica")]
+fn a_tombstone_that_is_lost_with_its_summary_leaves_its_host_in_doubt() {
+    let mut disk = Disk::with_entries_to(2);
+    disk.wal.forget(GROUP);
+    disk.wal.add_tombstone(Time::ZERO, GROUP, Tombstone { at: at(2, 2), term: 2 });
+    disk.flush();
+    disk.wal.base(Time::ZERO, IDLE, &log_from(Position::FOUNDING));
+    disk.flush();
+    let is_kept_or_missed = |mut restored: Restored| {
+        restored.notes.notes.tombstone(GROUP).is_some()
+            || restored.find_doubt().is_some_and(|doubt| doubt.is_damage)
+    };
+    assert!(is_kept_or_missed(disk.without(&[3, 4])));
+    disk.wal.take_inventory();
+    disk.flush();
+    assert!(is_kept_or_missed(disk.without(&[3])));
+    assert!(
+        is_kept_or_missed(disk.without(&[3, 4])),
+        "the host passes for one that never had the replica"
+    );
+}
