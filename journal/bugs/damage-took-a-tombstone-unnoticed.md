@@ -12,11 +12,11 @@ Corruption had taken host 2's tombstone. The batch's summary said that the repli
 
 ## Fix
 
-Tombstones are in the summary too. By reading, damage that takes a batch and its summary, before a later inventory, can still take one unnoticed.
+Tombstones are in the summary too. Damage that takes a batch and its summary, before a later inventory, can still take one unnoticed. That is the known issue `damage-takes-a-tombstone`.
 
 ## Test
 
-`a_dropped_replicas_tombstone_outlives_damage_to_its_batch`, which failed first.
+`a_dropped_replicas_tombstone_outlives_damage_to_its_batch`, which failed first. `a_tombstone_that_is_lost_with_its_summary_leaves_its_host_in_doubt` is expected to fail.
 
 ## Cost
 
