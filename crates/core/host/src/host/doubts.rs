@@ -33,17 +33,22 @@ impl Host {
 
     /// Reads from the bucket how far this host had come, or records there how far it has.
     pub(super) fn ask_witness(&mut self) {
-        let cx = &mut self.cx;
-        let mut damage = self.replicas.iter().filter_map(|(_, replica)| replica.damage());
-        let awaits_repair = damage.any(|it| it.extent.open_ended);
+        let (awaits_repair, cx) = (self.awaits_repair(), &mut self.cx);
         if let Some(job) = cx.witness.request(cx.now, cx.config.id, &cx.wal, awaits_repair) {
             cx.out.job(job);
         }
     }
 
+    fn awaits_repair(&self) -> bool {
+        let mut damage = self.replicas.iter().filter_map(|(_, replica)| replica.damage());
+        damage.any(|it| it.extent.open_ended)
+    }
+
     pub(super) fn on_witnessed(&mut self, held: Option<Bytes>) {
-        let cx = &mut self.cx;
-        if let Some(register) = cx.witness.on_answer(cx.now, cx.config.id, &cx.wal, held) {
+        let (awaits_repair, cx) = (self.awaits_repair(), &mut self.cx);
+        if let Some(register) =
+            cx.witness.on_answer(cx.now, cx.config.id, &cx.wal, awaits_repair, held)
+        {
             self.on_register(register);
         }
     }

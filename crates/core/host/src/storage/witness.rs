@@ -29,6 +29,8 @@ pub struct AgeRecord {
     host: NodeId,
     /// It names the incarnations that led up to that. Its ages may be unsynced, and accuse nobody.
     history: Past,
+    /// If a replica awaits repair, the `history` and `saved` of the last record from before that.
+    before_repair: Option<(Past, (Incarnation, Age))>,
     pub saved: (Incarnation, Age),
 }
 
@@ -73,6 +75,10 @@ pub struct Witness {
     awaited_since: Option<Time>,
     /// The age that the bucket is known to hold.
     recorded: (Incarnation, Age),
+    /// Whether a replica awaited repair then, so that this age does not count against every disk.
+    is_provisional: bool,
+    /// What it last recorded while no replica awaited repair.
+    before_repair: (Past, (Incarnation, Age)),
     /// When the next request may be made. It is `None` while one is unfinished, and if there is no bucket.
     next_request: Option<Time>,
 }
@@ -83,8 +89,8 @@ impl Witness {
     }
 
     /// The request that is due, if any is. Nothing is written before the read, or an old disk would replace the
-    /// evidence against it. Nor is it while a replica `awaits_repair`, or the record would accuse the newer disk that
-    /// an operator may bring back.
+    /// evidence against it. While a replica `awaits_repair`, the record also keeps what it said before that, by which
+    /// to judge the newer disk that an operator may bring back.
     pub fn request(
         &mut self,
         now: Time,
@@ -95,13 +101,14 @@ impl Witness {
         let founding = wal.notes.register().founding?;
         // Until this run's first sync, the age is that of files which a killed run may have left unsynced.
         let has_news = wal.is_logged(1)
-            && !awaits_repair
             && wal.saved_age.1 > 0
-            && wal.saved_age > self.recorded
+            && (wal.saved_age > self.recorded
+                || wal.saved_age == self.recorded && self.is_provisional && !awaits_repair)
             && Needs::<3>::met_by(wal.format).is_some();
         self.next_request.take_if(|at| now >= *at && (self.is_unread || has_news))?;
         let history = wal.notes.register().ages.of(host).clone();
-        let record = AgeRecord { founding, host, history, saved: wal.saved_age };
+        let before_repair = awaits_repair.then(|| self.before_repair.clone());
+        let record = AgeRecord { founding, host, history, before_repair, saved: wal.saved_age };
         let to_store = (!self.is_unread).then(|| record.encode(wal.format));
         Some(Job::Witness { founding, to_store })
     }
@@ -112,18 +119,26 @@ impl Witness {
         now: Time,
         host: NodeId,
         wal: &Wal,
+        awaits_repair: bool,
         held: Option<Bytes>,
     ) -> Option<Register> {
         self.next_request = Some(now + ASK_EVERY);
         let (held, founding) = (held?, wal.notes.register().founding?);
         let was_unread = std::mem::take(&mut self.is_unread);
-        let record =
+        let mut record =
             AgeRecord::decode(&held).filter(|it| (it.founding, it.host) == (founding, host))?;
+        self.before_repair =
+            record.before_repair.clone().unwrap_or_else(|| (record.history.clone(), record.saved));
+        // A disk that awaits no repair is no copy of one that did.
+        if let Some(earlier) = record.before_repair.take_if(|_| was_unread && !awaits_repair) {
+            (record.history, record.saved) = earlier;
+        }
         if was_unread && record.is_overtaken(&wal.notes) {
             tracing::info!("every group here has gone on since the bucket's record of this disk");
             return None;
         }
         self.recorded = record.saved;
+        self.is_provisional = record.before_repair.is_some();
         was_unread.then(|| record.as_register())
     }
 

@@ -274,6 +274,23 @@ fn the_original_disks_play_on_after_a_trial_of_backups_on_which_a_match_was_made
 }
 
 #[test]
+fn backups_are_exposed_though_another_group_has_stood_still_since_before_they_were_made() {
+    let (mut cell, standing, backups) = backed_up();
+    restore(&mut cell, &backups);
+    assert_is_exposed(&mut cell, standing);
+    let id = create(&mut cell);
+    cell.watch(id, HOSTS[0]);
+    cell.run_ms(5000);
+    reboot(&mut cell);
+    cell.run_ms(5000);
+    assert_eq!(cell.raft_leaders(id).len(), 1, "a power cut has stopped the group");
+    let backups = cell.disks.clone();
+    cell.run_ms(10_000);
+    restore(&mut cell, &backups);
+    assert_is_exposed(&mut cell, id);
+}
+
+#[test]
 fn a_match_that_is_made_before_the_bucket_answers_does_not_hide_the_backups() {
     let (mut cell, id, backups) = backed_up();
     cell.far_from_the_bucket = HOSTS.into();
