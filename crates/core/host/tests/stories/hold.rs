@@ -903,6 +903,19 @@ fn after_a_true_power_cut_a_seat_confirms_its_last_turn_without_a_link() {
 }
 
 #[test]
+fn a_loading_that_a_power_cut_has_interrupted_is_given_up_after_ten_minutes() {
+    let mut story = Story::playing();
+    let Ok(Reply::Id(id)) = story.call(Call::Allocate) else { panic!("no id") };
+    let (spec, (label, registration)) = (story.status().spec, Default::default());
+    story.call(Call::Create { id, spec, label, recorded: true, registration }).unwrap();
+    story.cut_power();
+    story.cell.idle_s(580);
+    assert!(story.call(Call::Inspect(id)).is_ok());
+    story.cell.idle_s(30);
+    assert!(story.call(Call::Inspect(id)).is_err(), "it is still loading");
+}
+
+#[test]
 fn recorded_turns_are_never_in_doubt() {
     let mut story = Story::playing();
     let (leader, mut turns) = (story.leader(), Vec::new());
