@@ -19,6 +19,7 @@ mod issuer;
 pub mod placement;
 pub mod reach;
 pub mod register;
+pub mod sealed_holdings;
 pub mod seals;
 pub mod status;
 pub mod tombstones;

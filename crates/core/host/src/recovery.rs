@@ -20,6 +20,7 @@ pub mod survey;
 pub mod transfers;
 
 use crate::cell::formats;
+use crate::cell::sealed_holdings::{Prefix, SealedHolding};
 use crate::context::Context;
 use crate::ids::SegmentId;
 use crate::raft::log::{Image, Log};
@@ -118,6 +119,8 @@ pub struct Recovery {
     /// Whether this host is no member of the best log that a complete survey has approved.
     is_left_out: bool,
     step: Step,
+    /// What each host has last said that it holds, in case the group is sealed.
+    holdings_heard: BTreeMap<NodeId, SealedHolding>,
     waiting_for: BTreeSet<NodeId>,
     timeout: Duration,
     next_nudge: Time,
@@ -188,6 +191,7 @@ impl Recovery {
             caveats: Caveats::default(),
             is_left_out: false,
             step: Step::asking(cx.now),
+            holdings_heard: BTreeMap::new(),
             waiting_for: BTreeSet::new(),
             timeout: TRANSFER_TIMEOUT_MIN,
             next_nudge: cx.now,
@@ -233,6 +237,10 @@ impl Recovery {
         self.term
     }
 
+    pub fn holdings_heard(&self) -> &BTreeMap<NodeId, SealedHolding> {
+        &self.holdings_heard
+    }
+
     pub fn repair(&self) -> &Repair {
         &self.repair
     }
@@ -255,6 +263,14 @@ impl Recovery {
     /// Takes a peer's answer to the survey.
     pub fn on_answer(&mut self, from: NodeId, nonce: u64, answer: Answer) {
         if let (Step::Asking { answers, .. }, true) = (&mut self.step, nonce == self.nonce) {
+            let log = answer.holding.as_ref().map(|it| {
+                let (last, commit) = (it.last, it.committed.index);
+                SealedHolding::Log(Prefix { last, commit, witnessed_at: None })
+            });
+            match log.or(answer.has_remains().then_some(SealedHolding::Files)) {
+                Some(holding) => self.holdings_heard.insert(from, holding),
+                None => self.holdings_heard.remove(&from),
+            };
             answers.insert(from, answer);
         }
     }

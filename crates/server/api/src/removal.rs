@@ -119,6 +119,13 @@ impl Inquiry {
             Some(Obstacle::LastFiles(group)) => {
                 return Some(format!("host {id} {}", last_files(group)));
             }
+            Some(Obstacle::Unarchived(group)) => {
+                return Some(format!(
+                    "host {id} does not answer, and may have turns of the sealed group {group} that the \
+                     archive lacks; start it, or, if its disk is gone for good, run `ironfield admin \
+                     accept-loss {id}`"
+                ));
+            }
             Some(Obstacle::Silent(hosts)) => {
                 return Some(format!(
                     "host(s) {} do not answer, and may share a group with host {id}; start them, or \

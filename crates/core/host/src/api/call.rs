@@ -303,6 +303,9 @@ pub struct DeparturesView {
     pub removed: Vec<NodeId>,
     /// For each silent host, those with which it may still share a group.
     pub possible_partners: BTreeMap<NodeId, Vec<NodeId>>,
+    /// Each host that may have turns of a sealed group which the archive lacks, with one such group.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub needed_for_seals: BTreeMap<NodeId, GroupId>,
 }
 
 /// One host, as another sees it.

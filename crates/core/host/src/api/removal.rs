@@ -40,6 +40,8 @@ pub enum Obstacle {
     OnlyLog(GroupId),
     /// It keeps files of this sealed group, which may have turns that the archive lacks.
     LastFiles(GroupId),
+    /// It does not answer, and had a log or files of this sealed group that the archive may lack.
+    Unarchived(GroupId),
 }
 
 impl RemovalCase<'_> {
@@ -83,6 +85,10 @@ impl RemovalCase<'_> {
         }
         if self.has_nothing_to_lose() || self.is_vacated(self.host) {
             return None;
+        }
+        let mut needed = self.cores.values().map(|core| &core.departures.needed_for_seals);
+        if let Some(&group) = needed.find_map(|it| it.get(&self.host)).filter(|_| own.is_none()) {
+            return Some(Obstacle::Unarchived(group));
         }
         if self.may_hold_a_forgotten_group() {
             return Some(Obstacle::Forgotten);

@@ -10,6 +10,7 @@ use crate::cell::ages::Ages;
 use crate::cell::decisions::Decisions;
 use crate::cell::departures::Departures;
 use crate::cell::incarnation::{Incarnation, Incarnations};
+use crate::cell::sealed_holdings::SealedHoldings;
 use crate::cell::untraced::Untraced;
 use crate::group::vintage::Vintage;
 use crate::raft::members::Members;
@@ -39,6 +40,8 @@ pub struct Register {
     /// The tombstones of the groups that had had a hold. Their vintages show which ids can still be denied.
     #[serde(default, with = "OptionalSince::<3>")]
     pub disbanded_after_holds: BTreeMap<GroupId, Vec<Vintage>>,
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub sealed_holdings: SealedHoldings,
 }
 
 /// The group that holds the cell's idempotency keys.
@@ -86,6 +89,7 @@ impl Register {
         self.untraced.merge(other.untraced);
         self.ages.merge(&other.ages);
         self.sealed.extend(other.sealed);
+        self.sealed_holdings.merge(other.sealed_holdings);
         for (group, vintages) in other.disbanded_after_holds {
             self.disbanded_after_holds.entry(group).or_insert(vintages);
         }
@@ -107,8 +111,10 @@ impl Register {
             sealed,
             departures,
             disbanded_after_holds,
+            sealed_holdings,
         } = self;
         (departures, disbanded_after_holds) != (&other.departures, &other.disbanded_after_holds)
+            || *sealed_holdings != other.sealed_holdings
             || (founding, key_group, incarnations, sealed)
                 != (&other.founding, &other.key_group, &other.incarnations, &other.sealed)
             || (first_heard, admissions, decisions, untraced)

@@ -5,6 +5,7 @@
 //! and whenever it turns up. It archives them, tells their clients, and is then dropped.
 
 use crate::api::call::Refusal;
+use crate::cell::sealed_holdings::Prefix;
 use crate::cell::{ANNOUNCED_WITHIN, seals};
 use crate::context::Context;
 use crate::group::command::Command;
@@ -98,6 +99,11 @@ impl Sealed {
     /// What it announces in place of a leader's term.
     pub fn rank(&self) -> u64 {
         seals::rank(self.log.hard_state.commit)
+    }
+
+    pub fn prefix(&self, cx: &Context) -> Prefix {
+        let witnessed_at = cx.wal.notes.witnessed.get(&self.id).map(|_| cx.me());
+        Prefix { last: self.log.last(), commit: self.log.hard_state.commit, witnessed_at }
     }
 
     pub fn unarchived(&self) -> impl Iterator<Item = MatchId> {

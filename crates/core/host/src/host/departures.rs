@@ -83,9 +83,12 @@ impl Host {
             _ if replica.damage().is_some() => true,
             _ => replica.log().is_none_or(|log| log.possible_members().contains(host)),
         };
+        // Before format 3 the register does not say who holds a sealed group.
+        let has_unrecorded_seals = self.format() < Format(3) && !cell.register.sealed.is_empty();
         let has_parted = |&host: &NodeId| {
             cell.health(now, host) == Health::GivenUp
                 && cell.is_silent(now, host)
+                && !(has_unrecorded_seals && cell.may_have_a_last_replica(host))
                 && !cell.register.departures.has_left_nothing(host)
                 && !self.replicas.iter().any(|(_, replica)| may_name(replica, host))
         };
@@ -96,7 +99,8 @@ impl Host {
     }
 
     pub(super) fn departures(&self) -> DeparturesView {
-        let Register { departures, ages, incarnations, .. } = &self.cx.cell.register;
+        let Register { departures, ages, incarnations, sealed_holdings, .. } =
+            &self.cx.cell.register;
         let partners = |host| {
             let may_share = |&(other, _): &(NodeId, Incarnation)| {
                 other != host
@@ -110,6 +114,8 @@ impl Host {
             requested: departures.requested().collect(),
             removed: departures.removed().collect(),
             possible_partners: silent.filter(|_| self.is_admitted()).map(partners).collect(),
+            needed_for_seals: sealed_holdings
+                .needed(|it| !self.cx.cell.is_lost(it) && !departures.is_removed(it)),
         }
     }
 }

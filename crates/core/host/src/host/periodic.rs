@@ -50,6 +50,7 @@ impl Host {
         self.cx.cell.register.ages.trim(self.cx.config.id, needed);
         self.cx.wal.add_ages(&self.cx.cell.register.ages);
         self.cx.wal.renew_tablets(now, now - self.cx.config.compact_every);
+        self.declare_sealed_holdings();
         self.report_status();
         self.tend_timelines();
         self.shed_uploads();

@@ -2,6 +2,7 @@
 
 use crate::api::call::Refusal;
 use crate::cell::ANNOUNCED_WITHIN;
+use crate::cell::sealed_holdings::SealedHolding;
 use crate::cell::seals::rank;
 use crate::feeds::Feed;
 use crate::group::ended_feeds;
@@ -42,7 +43,30 @@ impl Host {
         }
         for id in std::mem::take(&mut self.replicas.finished) {
             cov_mark::hit!(sealed_replica_dropped);
+            self.declare_sealed_holdings();
             self.drop_sealed(id);
+        }
+    }
+
+    /// Has the register say what this host holds of each sealed group, and which logs it has archived whole.
+    pub(super) fn declare_sealed_holdings(&mut self) {
+        let cx = &mut self.cx;
+        for id in cx.cell.register.sealed.clone() {
+            let holding = match self.replicas.get(id) {
+                Some(Replica::Sealed(sealed)) => {
+                    let prefix = sealed.prefix(cx);
+                    if !sealed.is_needed() {
+                        cx.cell.register.sealed_holdings.note_archived(id, prefix);
+                    }
+                    SealedHolding::Log(prefix)
+                }
+                // It is about to leave Raft.
+                Some(_) => continue,
+                None if cx.segments.files(id).is_empty() => SealedHolding::Nothing,
+                None => SealedHolding::Files,
+            };
+            let incarnation = cx.wal.notes.incarnation();
+            cx.cell.register.sealed_holdings.declare(id, cx.config.id, incarnation, holding);
         }
     }
 
@@ -66,8 +90,17 @@ impl Host {
         let log = match self.replicas.wake(id) {
             None | Some(Replica::Sealed(_)) => return,
             Some(replica) => {
-                if let Replica::Active(group) = replica {
-                    group.resign(cx);
+                match replica {
+                    Replica::Active(group) => group.resign(cx),
+                    // A key group has no turns.
+                    Replica::Recovering(recovery)
+                        if cx.cell.register.key_group_id() != Some(id) =>
+                    {
+                        for (&host, &holding) in recovery.holdings_heard() {
+                            cx.cell.register.sealed_holdings.presume(id, host, holding);
+                        }
+                    }
+                    _ => {}
                 }
                 replica.log().cloned()
             }

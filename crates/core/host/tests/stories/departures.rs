@@ -17,9 +17,27 @@ fn settled(hosts: u32) -> Cell {
 
 /// Removes `host` if the answers of the `asked` hosts allow that.
 pub fn remove(cell: &mut Cell, host: NodeId, asked: &[NodeId]) -> Result<(), Obstacle> {
+    remove_given(cell, host, asked, Vec::new())
+}
+
+/// The same, where its last list of the running hosts shows that they have all restarted.
+pub fn remove_after_restarts(
+    cell: &mut Cell,
+    host: NodeId,
+    asked: &[NodeId],
+) -> Result<(), Obstacle> {
+    remove_given(cell, host, asked, vec![asked.to_vec()])
+}
+
+fn remove_given(
+    cell: &mut Cell,
+    host: NodeId,
+    asked: &[NodeId],
+    restarted: Vec<Vec<NodeId>>,
+) -> Result<(), Obstacle> {
     let answers = Vec::from_iter(asked.iter().map(|&it| (it, cell.overview(it))));
     let cores = answers.iter().map(|(id, core)| (*id, core)).collect();
-    let case = RemovalCase { host, asked: asked.to_vec(), cores, restarted: Vec::new() };
+    let case = RemovalCase { host, asked: asked.to_vec(), cores, restarted };
     case.obstacle().map_or(Ok(()), Err)?;
     cell.call(asked[0], case.call(format())).unwrap();
     cell.run_ms(100);

@@ -2,7 +2,7 @@
 //! compares every turn and every archived prefix with the first copy, so a split ends any of these stories.
 
 use crate::cell::{Cell, DISBAND_AFTER_MS, Disk, create_call};
-use crate::departures::{format, remove};
+use crate::departures::{format, remove, remove_after_restarts};
 use ironfield_core_host::{Call, Obstacle, Refusal, Reply};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::format::Format;
@@ -440,12 +440,7 @@ fn seal_beside_unreadable_files(
     let readable = cell.disks[&holder].clone();
     cell.disks.get_mut(&holder).unwrap().segments.clear();
     cell.run_ms(5000);
-    for host in FOUR {
-        for view in cell.overview(host).groups.into_iter().filter(|it| it.log_lost) {
-            cell.call(host, Call::AcceptDamage(view.id)).unwrap();
-        }
-        cell.run_ms(1100);
-    }
+    seal_all_that_have_stopped(cell, &FOUR);
     cell.run_ms(40_000);
     assert_eq!((cell.prefixes.len(), cell.replays.len()), (1, 0));
     (id, [c, holder], readable)
@@ -489,6 +484,115 @@ fn files_that_stay_unreadable_go_only_by_an_order_that_comes_after_their_host_wa
         cell.call(holder, order(0)).unwrap();
         cell.idle_s(1);
         assert_eq!(remove(&mut cell, holder, &asked), Ok(()));
+    }
+}
+
+/// Stops and decommissions `host`, restarts the others in turn, and returns those.
+fn stop_and_forget(cell: &mut Cell, host: NodeId) -> Vec<NodeId> {
+    let others = Vec::from_iter(FOUR.into_iter().filter(|&it| it != host));
+    cell.stop(host);
+    cell.call(others[0], Call::Decommission(format(), host)).unwrap();
+    cell.idle_s(30);
+    for &other in &others {
+        cell.restart(other);
+        cell.idle_s(10);
+    }
+    others
+}
+
+#[test]
+fn a_stopped_host_with_a_seals_last_files_stays_though_the_others_have_restarted() {
+    for (has_the_log, returns) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut cell = Cell::new(4);
+        let (id, [_, holder], readable) = seal_beside_unreadable_files(&mut cell, has_the_log);
+        let mut asked = stop_and_forget(&mut cell, holder);
+        assert_eq!(remove(&mut cell, holder, &asked), Err(Obstacle::Unarchived(id.group())));
+        if returns {
+            cell.disks.get_mut(&holder).unwrap().segments.extend(readable.segments);
+            cell.restart(holder);
+            cell.idle_s(30);
+            assert_eq!(cell.replays, [id].into());
+            asked.push(holder);
+        } else {
+            accept_losses(&mut cell, asked[0], &[holder]);
+        }
+        assert_eq!(remove(&mut cell, holder, &asked), Ok(()));
+    }
+}
+
+#[test]
+fn a_stopped_host_with_a_seals_last_log_stays_in_format_2() {
+    let mut cell = Cell::configured(4, |config| config.format_max = Format(2));
+    let (_, [holder, _], _) = seal_beside_unreadable_files(&mut cell, true);
+    let asked = stop_and_forget(&mut cell, holder);
+    assert_eq!(remove(&mut cell, holder, &asked), Err(Obstacle::Forgotten));
+}
+
+#[test]
+fn a_dead_host_that_has_nothing_of_an_unfinished_seal_is_removed() {
+    for nth in 0..3 {
+        let mut cell = Cell::new(4);
+        let (_, [holder, _], _) = seal_beside_unreadable_files(&mut cell, true);
+        let dead = FOUR.into_iter().filter(|&it| it != holder).nth(nth).unwrap();
+        let asked = stop_and_forget(&mut cell, dead);
+        assert_eq!(remove_after_restarts(&mut cell, dead, &asked), Ok(()));
+    }
+}
+
+fn seal_all_that_have_stopped(cell: &mut Cell, hosts: &[NodeId]) {
+    for &host in hosts {
+        for view in cell.overview(host).groups.into_iter().filter(|it| it.log_lost) {
+            cell.call(host, Call::AcceptDamage(view.id)).unwrap();
+        }
+        cell.run_ms(1100);
+    }
+}
+
+#[test]
+fn a_stopped_host_with_a_seals_only_unarchived_log_stays_even_if_it_never_heard_of_the_seal() {
+    for has_heard in [true, false] {
+        let mut cell = Cell::new(4);
+        let (id, [a, b, c]) = cell.play();
+        [a, b].into_iter().for_each(|host| add_host(&mut cell, host));
+        cell.run_ms(5000);
+        cell.archive_is_down = true;
+        if !has_heard {
+            cell.cut_off.insert(c);
+        }
+        seal_all_that_have_stopped(&mut cell, &[a, b]);
+        cell.run_ms(10_000);
+        let asked = stop_and_forget(&mut cell, c);
+        assert_eq!(remove(&mut cell, c, &asked), Err(Obstacle::Unarchived(id.group())));
+        (cell.archive_is_down, cell.cut_off) = Default::default();
+        cell.restart(c);
+        cell.idle_s(30);
+        assert_eq!(cell.replays, [id].into());
+        stop_and_forget(&mut cell, c);
+        assert_eq!(remove(&mut cell, c, &asked), Ok(()));
+    }
+}
+
+#[test]
+fn a_dead_host_is_removed_once_another_has_archived_all_that_its_sealed_replica_had() {
+    for is_the_longer in [false, true] {
+        let mut cell = Cell::new(4);
+        let (id, [a, b, c], _) = lose_two(&mut cell);
+        cell.archive_is_down = true;
+        seal_all_that_have_stopped(&mut cell, &[c]);
+        cell.start(a);
+        add_host(&mut cell, b);
+        cell.run_ms(15_000);
+        for host in [a, b] {
+            cell.call(c, Call::GiveUp { host, given_up: false }).unwrap();
+        }
+        cell.run_ms(5000);
+        let dead = if is_the_longer { a } else { c };
+        let asked = stop_and_forget(&mut cell, dead);
+        let refusal = Err(Obstacle::Unarchived(id.group()));
+        assert_eq!(remove(&mut cell, dead, &asked), refusal);
+        cell.archive_is_down = false;
+        cell.idle_s(30);
+        assert_eq!(remove(&mut cell, dead, &asked), if is_the_longer { refusal } else { Ok(()) });
     }
 }
 
