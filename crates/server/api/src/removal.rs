@@ -107,7 +107,21 @@ impl Inquiry {
     /// Says what to wait for, or what to do, unless the host can be removed.
     pub fn objection(&self) -> Option<String> {
         let (id, case) = (self.id, self.case());
+        let is_in_no_group = self.evidence.cores().all(|(host, core)| {
+            core.groups.iter().all(|it| host != id && !it.replicas.contains(&id))
+        });
         let of_groups = match case.obstacle() {
+            Some(Obstacle::Groups(_)) if is_in_no_group && case.is_requested() => {
+                return Some(match self.evidence.report_of(id) {
+                    Some(own) if own.has_unarchived_evidence => {
+                        format!("host {id} {UNARCHIVED_EVIDENCE}")
+                    }
+                    _ => format!(
+                        "host {id} may have sealed matches or a divergence's files to archive; if this \
+                         lasts, mend the archive"
+                    ),
+                });
+            }
             Some(Obstacle::Groups(held)) => {
                 let advice = match case.is_requested() {
                     _ if self.lacks_a_spare() => "first add a host, to take its place in them",
@@ -164,6 +178,13 @@ impl Inquiry {
         });
         let why = of_archive.or(of_groups);
         let Some(own) = self.evidence.report_of(id) else {
+            // It may have the second copy. Were it removed, the first could follow as soon as its host stopped.
+            let holder = self.evidence.reports.iter().find(|it| it.has_unarchived_evidence);
+            if let Some(holder) = holder.filter(|_| why.is_none()).map(|it| it.status.info.id) {
+                return Some(format!(
+                    "host {id} does not answer, and host {holder} {UNARCHIVED_EVIDENCE}"
+                ));
+            }
             return why.map(|why| {
                 format!(
                     "{why}. Start it until `health` has nothing to say of the archive; or, if its disk is \
@@ -177,9 +198,6 @@ impl Inquiry {
             .filter(|_| has_folder)
             .map(|it| format!("host {id} {it}"))
             .or(why)
-            .or_else(|| {
-                own.has_unarchived_evidence.then(|| format!("host {id} {UNARCHIVED_EVIDENCE}"))
-            })
     }
 
     /// A group drops a replica only once a fourth host has taken its place.

@@ -69,13 +69,21 @@ impl Rpc for GetReport {
         // This is read before the core is asked, so that the overview includes all the damage
         // found.
         let segments_verified = node.host.as_ref().is_some_and(|host| host.core.has_scrubbed());
-        let overview = match &node.host {
+        let mut overview = match &node.host {
             Some(host) => match host.core.call(Call::Overview).await {
                 Ok(Reply::Overview(overview)) => Some(overview),
                 _ => None,
             },
             None => None,
         };
+        let has_unarchived_evidence =
+            node.host.as_ref().is_some_and(|it| it.archive.has_set_aside());
+        // This keeps a host from being removed in every format, whichever build asks.
+        for own in
+            overview.iter_mut().flat_map(|it| &mut it.hosts).filter(|it| it.id == node.info.id)
+        {
+            own.vacated &= !has_unarchived_evidence;
+        }
         let is_sound = node.host.is_none() || overview.as_ref().is_some_and(|view| view.ready);
         let state = match (node.is_draining(), is_sound && node.is_serving()) {
             (true, _) => NodeState::Draining,
@@ -132,10 +140,7 @@ impl Rpc for GetReport {
             is_leaving: node.is_leaving(),
             load: node.own_load(),
             archive_problem,
-            has_unarchived_evidence: node
-                .host
-                .as_ref()
-                .is_some_and(|it| it.archive.has_set_aside()),
+            has_unarchived_evidence,
             unix_s: Some(now),
             keys: node.keys.summary(),
             clashes: node.membership.clashes(),

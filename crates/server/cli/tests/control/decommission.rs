@@ -250,3 +250,86 @@ fn a_host_is_not_removed_while_it_has_evidence_that_the_archive_lacks() {
     lab.await_error(4, "has been removed");
     assert!(state.is_file());
 }
+
+/// A cell with a bucket, whose further hosts `holders` have evidence that the bucket refuses, and are leaving.
+fn leaving_with_evidence(
+    format: Format,
+    holders: &[u32],
+) -> (Lab, impl Sized + use<>, std::path::PathBuf) {
+    let flags = format!("{HASTY} --archive s3://bucket --format-max={}", format.0);
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let s3 = start_s3(&lab, address);
+    let mut lab = lab.with_cell(&flags);
+    crate::upgrades::await_format(&lab, 1..=3, format);
+    for &host in holders {
+        lab.plan(host, "host", &format!("{flags} {}", lab.as_peer(1)));
+        lab.start(host);
+        lab.await_members(1, host as usize);
+    }
+    let state = crate::desyncs::leave_evidence_aside(&lab, holders[0], 0, "s3/bucket");
+    let name = state.strip_prefix(lab.path("s3/bucket")).unwrap();
+    for &host in holders {
+        let [first, own] =
+            [holders[0], host].map(|it| lab.path(&format!("data-{it}/unarchived")).join(name));
+        if own != first {
+            std::fs::create_dir_all(own.parent().unwrap()).unwrap();
+            std::fs::copy(first, own).unwrap();
+        }
+        lab.kill(host);
+        lab.start(host);
+    }
+    for &host in holders {
+        until("the request is taken", || {
+            let request = format!("POST /v1/nodes/{host}/decommission");
+            lab.api(1).try_send(&request, None, vec![]).filter(|it| it.status < 300)
+        });
+        await_obstacle(&lab, host, "mend the archive");
+    }
+    (lab, s3, state)
+}
+
+/// Waits until so many answers in a row give this reason that a removal would have been tried meanwhile.
+fn await_obstacle(lab: &Lab, host: u32, reason: &str) {
+    let mut since = std::time::Instant::now();
+    until("the host is kept", || {
+        let progress: Decommission =
+            lab.api(1).try_get(&format!("/v1/nodes/{host}/decommission"))?;
+        assert_ne!(progress.state, DecommissionState::Removed, "the evidence is gone");
+        if !progress.waits_for.is_some_and(|it| it.contains(reason)) {
+            since = std::time::Instant::now();
+        }
+        (since.elapsed().as_secs() >= 3).then_some(())
+    });
+}
+
+#[test]
+fn a_running_host_is_kept_for_its_evidence_in_format_2() {
+    let (mut lab, _s3, state) = leaving_with_evidence(Format(2), &[4]);
+    std::fs::remove_dir(&state).unwrap();
+    lab.await_error(4, "has been removed");
+    assert!(state.is_file());
+}
+
+#[test]
+fn a_leaving_host_with_evidence_is_not_removed_while_it_restarts() {
+    let (mut lab, _s3, state) = leaving_with_evidence(Format::NEWEST, &[4, 5]);
+    for host in [4, 5] {
+        lab.kill(host);
+        await_obstacle(&lab, host, "does not answer, and host");
+        lab.start(host);
+        await_obstacle(&lab, host, &format!("host {host} has evidence"));
+    }
+    std::fs::remove_dir(&state).unwrap();
+    lab.await_members(1, 3);
+    assert!(state.is_file());
+}
+
+/// A known issue. No host that answers knows of the evidence.
+#[test]
+#[should_panic(expected = "the evidence is gone")]
+fn a_stopped_host_is_kept_for_the_only_copy_of_evidence() {
+    let (mut lab, _s3, _) = leaving_with_evidence(Format::NEWEST, &[4]);
+    lab.kill(4);
+    await_obstacle(&lab, 4, "evidence");
+}
