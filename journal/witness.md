@@ -19,7 +19,7 @@ A bucket is in no host's backup.
    by the code that it runs when a peer tells it so.
 3. Until that read, a replica that is not current answers no survey, and finishes none that lacks a current majority. It waits 5 s at
    most, from when a survey first needs it.
-4. A host writes nothing while a replica waits for repair, so that a trial of backups does not get the original disks accused.
+4. What a host writes while a replica waits for repair counts only against a disk that waits for repair too, so that a trial of backups does not get the original disks accused.
 5. A record names the incarnations that led up to it. If every replica has since taken part in another, the cell has gone on without that history, and the record is only replaced.
 
 A review on real processes found the need for the last two. Without them the record was true, but stopped groups that had lost nothing.
