@@ -171,6 +171,9 @@ impl<R: Clone> Archiver<R> {
             && (has_heard || self.hearers.is_empty())
         {
             self.hearers.clear();
+            if has_heard {
+                self.tell_the_rest(&hearers(&self.keepers, self.me));
+            }
             self.finish_batch(has_heard);
         }
     }
@@ -246,15 +249,25 @@ impl<R: Clone> Archiver<R> {
 
     /// That wakes the readers who wait. With a bucket they also rely on it, in place of a listing.
     fn tell_of_head(&mut self) {
-        let (stream, head) = self.feed.head();
-        let hosts = BTreeSet::from_iter(self.keepers.iter().map(|it| it.id).chain([self.me]));
-        self.effects.extend(hosts.into_iter().map(|host| Effect::Tell { host, stream, head }));
         if self.storage == Storage::Bucket {
             self.hearers = hearers(&self.keepers, self.me);
         }
+        self.tell([self.me].into_iter().chain(self.hearers.clone()).collect());
         if self.hearers.is_empty() {
+            self.tell_the_rest(&BTreeSet::new());
             self.finish_batch(true);
         }
+    }
+
+    /// This host's own zone comes last, so that whoever is told of a batch knows that two zones have heard of it.
+    fn tell_the_rest(&mut self, told: &BTreeSet<NodeId>) {
+        let hosts = self.keepers.iter().map(|it| it.id);
+        self.tell(hosts.filter(|it| *it != self.me && !told.contains(it)).collect());
+    }
+
+    fn tell(&mut self, hosts: Vec<NodeId>) {
+        let (stream, head) = self.feed.head();
+        self.effects.extend(hosts.into_iter().map(|host| Effect::Tell { host, stream, head }));
     }
 
     fn finish_batch(&mut self, is_stored: bool) {

@@ -2,7 +2,8 @@
 //!
 //! A match is released only once a host outside its writer's zone or machine has heard of its batch. A host that
 //! starts has forgotten what it heard, and makes up for that with one look at the whole feed. So a reader whom all
-//! but one zone or machine answer knows of every batch that matters. Any other has to list.
+//! but one zone or machine answer knows of every batch that matters. Any other has to list. No reader is given a batch
+//! before two zones or machines have heard of it.
 
 use crate::copies::has_spare_zone;
 use crate::{Keeper, PAGE_EVENTS, Positions, with_failure_domains};
@@ -91,7 +92,7 @@ pub struct HeadsReport {
 }
 
 /// The hosts of which one must hear of a batch of `writer`'s. If there are none, nobody need.
-pub(crate) fn hearers(keepers: &[Keeper], writer: NodeId) -> BTreeSet<NodeId> {
+pub fn hearers(keepers: &[Keeper], writer: NodeId) -> BTreeSet<NodeId> {
     let by_zone = has_spare_zone(keepers);
     let domain = |it: &Keeper| if by_zone { it.zone.clone() } else { it.machine.clone() };
     let own = keepers.iter().find(|it| it.id == writer).map(domain);

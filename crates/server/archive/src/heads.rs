@@ -1,6 +1,8 @@
 //! Finds the batches that a reader has yet to read in a bucket, and asks the bucket only what the hosts cannot say.
 
 use crate::saved_heads::{HeadsFile, SavedHeads};
+mod sharing;
+
 use crate::store::Standing;
 use crate::{Archive, Cell, Home, Result};
 use anyhow::ensure;
@@ -47,6 +49,8 @@ struct State {
     stream: u64,
     writing: u64,
     heads: Heads,
+    /// How far each stream is known to have been heard of in two zones or machines.
+    shared: Heads,
     finished: FinishedStreams,
     /// The streams that the last look at the whole feed found. Some services list a stream that is empty.
     found: BTreeSet<Stream>,
@@ -119,8 +123,16 @@ impl Knowledge {
 }
 
 impl Archive {
-    /// Takes a host's word that it has stored a batch.
+    /// Takes another host's word that a batch is stored.
     pub fn hear_head(&self, stream: u64, head: Head) {
+        self.note_own_head(stream, head);
+        if !self.store.is_folder() {
+            self.note_shared((stream, self.store.cell), head);
+        }
+    }
+
+    /// The same for a batch of which no other host need have heard.
+    pub(crate) fn note_own_head(&self, stream: u64, head: Head) {
         if !self.store.is_folder() {
             self.merge_heads(&mut self.feed.state(), [((stream, self.store.cell), head)]);
         }
@@ -269,8 +281,12 @@ impl Archive {
         let own = self.report_heads(cell, digest);
         let may_rely = own.has_looked && unlisted.is_empty();
         reports.insert(cell.me(), own);
+        let hearers = sharing::own_hearers(cell);
         let mut state = self.feed.state();
         ensure!(state.moves == moves, HAS_MOVED);
+        for report in hearers.iter().filter_map(|host| reports.get(host)) {
+            state.shared.merge(report.heads.0.clone());
+        }
         let heads = reports.values_mut().flat_map(|it| std::mem::take(&mut it.heads.0));
         self.merge_heads(&mut state, heads);
         let reliable = may_rely.then(|| state.finished.weigh(keepers, &before, &reports));
@@ -336,6 +352,8 @@ impl Archive {
                     Ok(()) => self.feed.state().looked_in = Some(situation),
                     Err(_) => sleep(RETRY_AFTER).await,
                 }
+                // This host can then give out all that it has found, even if it is later left alone.
+                self.share_heads(cell, self.unexpired_heads().0.into_keys().collect()).await;
             }
         }
     }
@@ -368,6 +386,7 @@ impl Archive {
         ensure!(state.moves == moves, HAS_MOVED);
         state.heads.0.retain(|stream, head| gone.get(stream) != Some(head));
         self.merge_heads(&mut state, heads.0);
+        state.shared.0.retain(|stream, _| !gone.contains_key(stream));
         state.found = streams;
         self.feed.news.send_replace(());
         Ok(())

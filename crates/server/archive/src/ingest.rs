@@ -82,8 +82,11 @@ impl Archive {
                         last_failure = format!("host {}: {error:#}", write.host);
                     }
                 }
-                Some((host, head, result)) = tellings.next() => {
+                Some((host, stream, head, result)) = tellings.next() => {
                     let result: Result<()> = result;
+                    if result.is_ok() && !self.store.is_folder() {
+                        self.note_shared((stream, self.store.cell), head);
+                    }
                     core.on_told(host, head, result.is_ok());
                     if let (Err(error), false) = (result, self.store.is_folder()) {
                         last_failure = format!("cannot tell host {host} of the result: {error:#}");
@@ -97,11 +100,11 @@ impl Archive {
                         (write, self.write(cell, write.host, name, content).await)
                     }),
                     Effect::Tell { host, stream, head } if host == cell.me() => {
-                        self.hear_head(stream, head);
+                        self.note_own_head(stream, head);
                         core.on_told(host, head, true);
                     }
                     Effect::Tell { host, stream, head } => tellings.push(async move {
-                        (host, head, cell.tell_head(host, stream, head).await)
+                        (host, stream, head, cell.tell_head(host, stream, head).await)
                     }),
                     Effect::Stored { name, holders } => self.note_stored(cell, name, &holders),
                     Effect::Finished { request, is_safe } => {

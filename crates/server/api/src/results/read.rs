@@ -104,12 +104,14 @@ impl ReadResults {
         let archive = &node.host()?.archive;
         // An heir's feed includes those that it has inherited, since their cells are no longer listed.
         let cells = if self.cell == node.info.cell { archive.cells(node) } else { vec![self.cell] };
-        let (backlog, survey) = if archive.store().is_folder() {
+        let (backlog, shared, survey) = if archive.store().is_folder() {
             let survey = Survey::take(node, cells, cursor).await;
-            (survey.backlog()?, survey)
+            (survey.backlog()?, Ok(()), survey)
         } else {
-            let backlog = archive.backlog_in_bucket(node, &cells, cursor).await.map_err(failed)?;
-            (backlog, Survey::take(node, vec![], &Positions::new()).await)
+            let mut backlog =
+                archive.backlog_in_bucket(node, &cells, cursor).await.map_err(failed)?;
+            let shared = archive.share_backlog(node, &mut backlog).await;
+            (backlog, shared, Survey::take(node, vec![], &Positions::new()).await)
         };
         let streams = BTreeSet::from_iter(backlog.keys().map(|&(stream, _)| stream));
         if survey.silent.is_empty() {
@@ -123,7 +125,7 @@ impl ReadResults {
             if cursor.iter().any(|(stream, next)| next > before.get(stream).unwrap_or(&0)) {
                 return Ok(None);
             }
-            held_up.map_err(failed)?;
+            held_up.and(shared).map_err(failed)?;
             survey.ensure_is_whole(node).await?;
         }
         Ok(Some((events, streams)))

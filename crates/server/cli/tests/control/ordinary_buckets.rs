@@ -8,6 +8,7 @@ use crate::player::play;
 use crate::seaweed::{IN_BUCKET, Seaweed};
 use ironfield_protocol::api::FeedPage;
 use ironfield_protocol::api::ProblemCode::BadRequest;
+use reqwest::Method;
 use std::time::{Duration, Instant, SystemTime};
 
 fn cell_on_seaweed(flags: &str) -> (Lab, Seaweed) {
@@ -50,6 +51,24 @@ fn an_idle_reader_costs_one_request_a_minute_after_restarts_and_beside_a_dead_ho
     let id = archive_a_match(&lab, "last");
     lab.kill(3);
     read_then_idle(&lab, id, &[2, 1]);
+}
+
+/// If the other two were only cut off, they would list nothing, and say that the feed ends before that batch.
+#[test]
+fn a_lone_host_gives_out_only_the_batches_that_another_has_heard_of() {
+    let (mut lab, bucket) = cell_on_seaweed("");
+    archive_a_match(&lab, "heard");
+    let heard = page(&lab, 1, "");
+    [2, 3].into_iter().for_each(|host| lab.kill(host));
+    let batch = format!(r#"{{"previous":null,"events":{}}}"#, serde_json::json!(heard.events));
+    bucket.send(Method::PUT, "feed/0/7/0/0.json", batch.leak()).unwrap();
+    assert_eq!(page(&lab, 1, "").events.len(), heard.events.len(), "nobody else knows of the copy");
+    assert!(lab.api(1).try_get::<FeedPage>(&format!("/v1/feed?cursor={}", heard.cursor)).is_none());
+
+    lab.start(2);
+    for host in [1, 2] {
+        assert_eq!(page(&lab, host, &heard.cursor).events.len(), 1);
+    }
 }
 
 #[test]
