@@ -4,7 +4,7 @@
 use crate::copies::{Copies, Step};
 use crate::feed::{Begun, FeedWriter};
 use crate::heads::hearers;
-use crate::{Head, Keeper, Name, Storage, with_failure_domains};
+use crate::{Covers, Head, Keeper, Name, Storage, with_failure_domains};
 use bytes::Bytes;
 use ironfield_protocol::NodeId;
 use ironfield_protocol::api::{FeedEvent, MatchStatus};
@@ -80,6 +80,7 @@ pub struct Archiver<R> {
     me: NodeId,
     storage: Storage,
     keepers: Vec<Keeper>,
+    covers: Covers,
     unix_s: u64,
     feed: FeedWriter,
     /// The hosts that are being told of the newest batch, while its requests wait for one of them to hear.
@@ -98,6 +99,7 @@ impl<R: Clone> Archiver<R> {
             me,
             storage,
             keepers: Vec::new(),
+            covers: Covers::default(),
             unix_s: 0,
             feed: FeedWriter::new(stream),
             hearers: BTreeSet::new(),
@@ -110,6 +112,11 @@ impl<R: Clone> Archiver<R> {
     /// Sets the cell's hosts, this one included, for the objects that are begun from now on.
     pub fn set_keepers(&mut self, keepers: Vec<Keeper>) {
         self.keepers = with_failure_domains(keepers);
+    }
+
+    /// Sets the covers that the objects which are begun from now on must keep true.
+    pub fn set_covers(&mut self, covers: Covers) {
+        self.covers = covers;
     }
 
     /// Sets the stream of the batches that are begun from now on.
@@ -288,7 +295,8 @@ impl<R: Clone> Archiver<R> {
             Purpose::Replay(ended) | Purpose::Status(ended) => &ended.replicas[..],
             Purpose::Batch | Purpose::Alone(_) => &[],
         };
-        let mut copies = Copies::new(self.me, self.storage, &self.keepers, preferred);
+        let mut copies =
+            Copies::new(self.me, self.storage, &self.keepers, preferred).keeping(&self.covers);
         // A batch that fails is never written again. A lone copy of it could not be repaired if it were
         // damaged, and would hold up the feed's readers.
         let step = match (&purpose, self.storage) {

@@ -1,5 +1,6 @@
 //! Where the copies of one new object go, and how many are enough.
 
+use crate::Covers;
 use crate::spread::Spread;
 use ironfield_protocol::NodeId;
 
@@ -86,6 +87,8 @@ pub struct Copies {
     /// Whether the write to this host has been put off until another has the object.
     is_own_put_off: bool,
     must_keep_covers: bool,
+    covers: Covers,
+    keepers: Vec<Keeper>,
 }
 
 impl Copies {
@@ -104,7 +107,14 @@ impl Copies {
             holders: Vec::new(),
             is_own_put_off: false,
             must_keep_covers: must_keep_covers(keepers),
+            covers: Covers::default(),
+            keepers: keepers.into(),
         }
+    }
+
+    /// Has the object keep these covers true, whatever their hosts' zones are now called.
+    pub fn keeping(self, covers: &Covers) -> Copies {
+        Copies { covers: covers.clone(), ..self }
     }
 
     /// Begins with the other hosts, so that one machine's fault cannot leave a lone copy behind.
@@ -144,7 +154,15 @@ impl Copies {
         let could_widen =
             |it: &Keeper| !it.is_suspect && !it.is_leaving && spread.is_widened_by(it);
         let needs_two_zones = self.must_keep_covers || self.untried.iter().any(could_widen);
-        spread.machines() >= COPIES_NEEDED && (spread.zones() >= COPIES_NEEDED || !needs_two_zones)
+        spread.machines() >= COPIES_NEEDED
+            && (spread.zones() >= COPIES_NEEDED || !needs_two_zones)
+            && !self.would_break_cover(None)
+    }
+
+    /// Whether other zones could overlook the object, even if one `more` host had it.
+    fn would_break_cover(&self, more: Option<&Keeper>) -> bool {
+        let holders = Vec::from_iter(self.holders.iter().chain(more).map(|it| it.id));
+        self.covers.may_be_spared(&holders, &self.keepers)
     }
 
     /// Chooses the next hosts to write to, while too few have the object.
@@ -154,6 +172,10 @@ impl Copies {
         // A host that would only add a zone is tried in a later round, if that proves to be needed. It may be silent.
         let room = COPIES_WANTED.saturating_sub(self.holders.len() + usize::from(own.is_some()));
         chosen.truncate(room.max(1));
+        if chosen.is_empty() && self.would_break_cover(None) {
+            let outside = self.untried.iter().filter(|it| !self.would_break_cover(Some(it)));
+            chosen.extend(outside.min_by_key(|it| (it.is_suspect, it.is_leaving)));
+        }
         self.pending = chosen.into_iter().cloned().collect();
         if self.pending.is_empty() {
             cov_mark::hit!(too_few_machines_took_a_copy);

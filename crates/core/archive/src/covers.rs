@@ -4,10 +4,12 @@
 //! share a zone. But the names of zones do not prove it: a host may come back in another, and an object may be older
 //! than the zones. So a host records a *cover* once it has found each of its objects outside its zone too. New
 //! objects keep it true for as long as [their writes](crate::copies) need two zones, and any host that sees
-//! otherwise withdraws it.
+//! otherwise withdraws it. The other zones may be cut off from that news, so writes go on keeping it true until one
+//! of them has heard.
 
-use crate::Keeper;
 use crate::copies::has_spare_zone;
+use crate::spread::Spread;
+use crate::{COPIES_NEEDED, Keeper};
 use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +23,8 @@ pub struct Covers(BTreeMap<NodeId, Cover>);
 struct Cover {
     serial: u64,
     is_withdrawn: bool,
-    /// The hosts of its zone. Each of its objects has a copy on some other.
+    /// The hosts of its zone. Each of its objects has a copy on some other. There are none once another zone has
+    /// saved the withdrawal.
     zone: BTreeSet<NodeId>,
     /// How many losses of other folders had been accepted. One more may have taken those copies.
     losses: u64,
@@ -42,7 +45,10 @@ impl Covers {
         checked: &[Keeper],
         keepers: &[Keeper],
     ) -> bool {
-        let is_new = has_spare_zone(checked) && self.is_owed(host, losses, keepers);
+        let is_apart = self.0.get(&host).is_some_and(|old| {
+            self.has_believer(old, keepers) && self.believers(old, checked).next().is_none()
+        });
+        let is_new = has_spare_zone(checked) && !is_apart && self.is_owed(host, losses, keepers);
         if is_new {
             let (cover, zone) = (self.0.entry(host).or_default(), zone_of(host, keepers));
             *cover = Cover { serial: cover.serial + 1, is_withdrawn: false, zone, losses };
@@ -62,6 +68,49 @@ impl Covers {
     /// Whether each object of `host` has a copy on a host that is not among those `gone`.
     pub fn outlasts(&self, host: NodeId, losses: u64, gone: &[NodeId]) -> bool {
         self.zone(host, losses).is_some_and(|zone| gone.iter().all(|it| zone.contains(it)))
+    }
+
+    /// Frees `me` from its withdrawn cover, if `host` is of another zone and has `saved` the withdrawal.
+    pub fn hear(&mut self, me: NodeId, host: NodeId, saved: &Covers) {
+        if self.0.contains_key(&host)
+            && let Some(own) = self.0.get_mut(&me)
+            && own.is_withdrawn
+            && own.zone.contains(&me)
+            && !own.zone.contains(&host)
+            && saved.0.get(&me) == Some(own)
+        {
+            (own.serial, own.zone) = (own.serial + 1, BTreeSet::new());
+        }
+    }
+
+    /// Whether some other host may believe that these hosts cannot have every copy of an object.
+    pub(crate) fn may_be_spared(&self, hosts: &[NodeId], keepers: &[Keeper]) -> bool {
+        let is_believed = |cover: &Cover| {
+            hosts.iter().all(|it| cover.zone.contains(it)) && self.has_believer(cover, keepers)
+        };
+        !hosts.is_empty() && hosts.iter().all(|host| self.0.get(host).is_some_and(is_believed))
+    }
+
+    /// Whether two zones of the `others` may do without all these hosts, and so without anything that only they know of.
+    pub fn are_of_one_zone(&self, hosts: &BTreeSet<NodeId>, others: &[Keeper]) -> bool {
+        let covers = others.iter().filter_map(|it| self.0.get(&it.id));
+        covers.filter(|it| !it.zone.is_empty() && self.has_believer(it, others)).any(|cover| {
+            Spread::over(self.believers(cover, others)).zones() >= COPIES_NEEDED
+                && self.believers(cover, others).all(|it| !hosts.contains(&it.id))
+        })
+    }
+
+    /// The hosts outside a cover's zone. One that has never had a cover may have joined that zone's side of a cut.
+    fn believers<'a>(
+        &self,
+        cover: &Cover,
+        keepers: &'a [Keeper],
+    ) -> impl Iterator<Item = &'a Keeper> {
+        keepers.iter().filter(|it| !cover.zone.contains(&it.id) && self.0.contains_key(&it.id))
+    }
+
+    fn has_believer(&self, cover: &Cover, keepers: &[Keeper]) -> bool {
+        self.believers(cover, keepers).any(|it| !it.is_leaving)
     }
 
     pub fn merge(&mut self, other: &Covers) {
@@ -128,6 +177,38 @@ mod tests {
             assert!(own.note_checked(HOST, 0, &keepers("aabc"), &keepers("aabc")));
             other.merge(&own);
             assert!(outlasts_two(&other));
+        }
+    }
+
+    /// Every host's cover, in a cell of these zones.
+    fn all_covers(zones: &str) -> Covers {
+        let (mut covers, keepers) = (Covers::default(), keepers(zones));
+        keepers.iter().for_each(|it| assert!(covers.note_checked(it.id, 0, &keepers, &keepers)));
+        covers
+    }
+
+    /// Whether host 1 can store an object while only the hosts up to `last` take it.
+    fn stores(covers: &Covers, zones: &str, last: u32) -> bool {
+        let mut copies = Copies::new(HOST, Storage::Folders, &keepers(zones), &[]).keeping(covers);
+        let mut step = copies.others_first();
+        while let Step::WriteTo(hosts) = step {
+            step = hosts.iter().map(|&it| copies.on_written(it, it.0 <= last)).last().unwrap();
+        }
+        step == Step::Stored
+    }
+
+    #[test]
+    fn a_zone_that_is_renamed_keeps_its_covers_true_until_another_has_heard() {
+        for renamed in ["aadbc", "adebc", "bbbbc"] {
+            let (unaware, mut own) = (all_covers("aaabc"), all_covers("aaabc"));
+            own.review(&keepers(renamed));
+            own.note_checked(HOST, 0, &keepers(&renamed[..3]), &keepers(renamed));
+            own.hear(HOST, NodeId(2), &own.clone());
+            own.hear(HOST, NodeId(4), &unaware);
+            assert!(!stores(&own, renamed, 3), "{renamed}: one zone has every copy");
+            assert!(stores(&own, renamed, 4), "{renamed}");
+            own.hear(HOST, NodeId(4), &own.clone());
+            assert!(stores(&own, renamed, 3), "{renamed}");
         }
     }
 

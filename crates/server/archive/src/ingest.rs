@@ -66,6 +66,7 @@ impl Archive {
             tokio::select! {
                 Some((request, reply)) = submissions.recv() => {
                     core.set_keepers(cell.keepers());
+                    core.set_covers(self.roster().covers);
                     core.set_stream(self.feed.stream());
                     let id = match request {
                         Request::Archive(ended) => core.archive(*ended),

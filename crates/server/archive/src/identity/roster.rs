@@ -237,6 +237,9 @@ impl Roster {
     /// Takes in the roster that `host` has on its disk.
     pub fn hear(&mut self, me: NodeId, host: NodeId, saved: &Roster) {
         self.merge(saved);
+        if saved.moves == self.moves {
+            self.covers.hear(me, host, &saved.covers);
+        }
         if saved.moves == self.moves && saved.of(me).1 != Folders::None {
             self.witnesses.insert(host);
         }
@@ -252,9 +255,10 @@ impl Roster {
     }
 
     pub fn history(&self, me: NodeId, keepers: Vec<Keeper>) -> History {
-        let others = with_failure_domains(keepers);
+        let mut others = with_failure_domains(keepers);
+        others.retain(|it| it.id != me);
         let machines = |is_wanted: &dyn Fn(&Keeper) -> bool| {
-            let wanted = others.iter().filter(|it| it.id != me && is_wanted(it));
+            let wanted = others.iter().filter(|it| is_wanted(it));
             BTreeSet::from_iter(wanted.map(|it| &it.machine)).len()
         };
         // With two, a host can both join and pass for new while one machine is down. A cell of three
@@ -263,6 +267,10 @@ impl Roster {
         match self.only_folder(me) {
             _ if machines(&|it| self.witnesses.contains(&it.id)) < needed => History::Unwitnessed,
             None => History::Used,
+            // Readers in the other zones would not know that its folder is missing.
+            Some(_) if self.covers.are_of_one_zone(&self.witnesses, &others) => {
+                History::Unwitnessed
+            }
             Some(_) if machines(&|it| !self.witnesses.contains(&it.id)) >= needed => {
                 History::Unsure
             }
@@ -286,6 +294,21 @@ mod tests {
         }
         let keeper = |id| Keeper::alone(NodeId(id));
         own.history(me, (1..=hosts).map(keeper).collect())
+    }
+
+    #[test]
+    fn a_newcomer_that_only_one_zone_of_three_has_recorded_takes_no_object() {
+        let keeper =
+            |(id, zone): (u32, char)| Keeper { zone: zone.into(), ..Keeper::alone(NodeId(id)) };
+        let keepers = Vec::from_iter((1..).zip("aabbccbc".chars()).map(keeper));
+        let (me, earlier, mut own) = (NodeId(7), &keepers[..6], Roster::default());
+        earlier.iter().for_each(|it| assert!(own.covers.note_checked(it.id, 0, earlier, earlier)));
+        own.note(me, Some(7));
+        let histories = [1, 2, 8, 3].map(|host| {
+            own.hear(me, NodeId(host), &own.clone());
+            own.history(me, keepers.clone()) == History::Unwitnessed
+        });
+        assert_eq!(histories, [true, true, true, false]);
     }
 
     #[test]
