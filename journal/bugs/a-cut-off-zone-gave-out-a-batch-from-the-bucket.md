@@ -23,3 +23,5 @@ Listing whenever a host is silent would do too, but each read beside a dead host
 ## Cost
 
 A zone that is alone answers 503 for its newest results, until another returns or the others are given up. If it restarts alone, that goes for all of its cell's feed.
+
+A cell on only two machines withholds nothing, or one dead host would stop its feed. By reading, the bug remains there for a host that is cut off even from its own machine's other hosts.

@@ -17,10 +17,13 @@ use tokio::time::timeout;
 
 const STREAMS_AT_ONCE: usize = 16;
 
-/// There are none in format 1, where every reader lists.
+/// There are none in format 1, where every reader lists. Nor are there on two machines, since neither says by itself
+/// that the feed has ended.
 pub(super) fn own_hearers(cell: &impl Cell) -> BTreeSet<NodeId> {
-    match cell.format() >= Format(2) {
-        true => hearers(&with_failure_domains(cell.keepers()), cell.me()),
+    let keepers = with_failure_domains(cell.keepers());
+    let machines = BTreeSet::from_iter(keepers.iter().map(|it| &it.machine)).len();
+    match cell.format() >= Format(2) && machines > 2 {
+        true => hearers(&keepers, cell.me()),
         false => BTreeSet::new(),
     }
 }
