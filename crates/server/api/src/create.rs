@@ -19,7 +19,7 @@ use ironfield_core_host::{
 use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase, ProblemCode};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::registration::Registration;
-use ironfield_protocol::{CellId, Digest, MatchId, SeatSet, frame};
+use ironfield_protocol::{CellId, Digest, SeatSet, frame};
 use ironfield_server_membership::{Stage, View};
 use ironfield_server_net::clock;
 use serde::{Deserialize, Serialize};
@@ -133,7 +133,7 @@ impl Node {
                 Step::Created(status) => return Ok(*status),
                 Step::Archived(id) => return self.call_cell(id.cell(), &Inspect(id)).await,
                 Step::Refused(refusal @ Refusal::Disbanded(id)) => {
-                    return self.status_or(id, refusal.into()).await;
+                    return self.status_unless_gone(id).await?.ok_or(refusal.into());
                 }
                 Step::Refused(refusal) => {
                     let cause = failure.or(no_such_region.filter(|_| refusal == Refusal::Full));
@@ -143,7 +143,7 @@ impl Node {
             match (&making, &call) {
                 (Making::Never(why), Call::Place) => return Err(why.clone()),
                 (Making::Never(why), Call::Create { id, .. }) => {
-                    return self.status_or(*id, why.clone()).await;
+                    return self.status_if_made(*id).await?.ok_or_else(|| why.clone());
                 }
                 _ => {}
             }
@@ -188,11 +188,6 @@ impl Node {
         )));
         let had_it = view.cells().iter().any(|&it| view.regions(it).contains(region));
         if had_it { Ok(Some(error)) } else { Err(error) }
-    }
-
-    /// A match's status, or `otherwise` if there is no such match.
-    async fn status_or(&self, id: MatchId, otherwise: Error) -> Result<MatchStatus> {
-        self.status_unless_gone(id).await?.ok_or(otherwise)
     }
 
     /// The cells that may hold a match or a key, and those that are retired.

@@ -9,10 +9,12 @@ pub use acceptance::{AcceptGaps, ListGaps, Loss, ReadLoss};
 use crate::leader::AtLeader;
 use crate::matches::Inspect;
 use crate::rpc::FAILOVER_TIMEOUT;
+use crate::saves::rpcs::EnsureUpgraded;
 use crate::search::rpcs::ArchivedStatus;
 use crate::{Error, Node, Result};
-use ironfield_core_host::{Call, Refusal, Reply};
+use ironfield_core_host::{Call, Refusal, Reply, SaveCall};
 use ironfield_protocol::api::{MatchStatus, ProblemCode};
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::{MatchId, NodeId, NodeInfo};
 use ironfield_server_archive::{Blob, Lookup, Part};
 use std::time::Instant;
@@ -61,6 +63,37 @@ impl Node {
         match status {
             Err(error) if error.code() == ProblemCode::NotFound => Ok(None),
             status => status.map(Some),
+        }
+    }
+
+    /// The same for an id under which a retry may yet make a match. After a hold, [`Inspect`] would give it up for good.
+    pub(crate) async fn status_if_made(&self, id: MatchId) -> Result<Option<MatchStatus>> {
+        let cell = self.cell_to_read(id);
+        let is_on_replicas = match self.call_cell(cell, &EnsureUpgraded).await {
+            // Format 1 gives up no id.
+            Err(error) if error.code() == ProblemCode::Conflict => {
+                return self.status_unless_gone(id).await;
+            }
+            needs => self.is_on_replicas(Some(needs?), id).await,
+        };
+        if matches!(is_on_replicas, Ok(true)) {
+            return self.status_unless_gone(id).await;
+        }
+        match self.call_cell(cell, &ArchivedStatus(id)).await {
+            Err(error) if error.code() == ProblemCode::NotFound => is_on_replicas.map(|_| None),
+            status => status.map(Some),
+        }
+    }
+
+    /// Whether the leader of a match's group has it. Asking gives up no id, if `needs` is what the cell's format meets.
+    async fn is_on_replicas(&self, needs: Option<Needs<2>>, id: MatchId) -> Result<bool> {
+        use Refusal::{Archived, Held, MayBeLost, NoSuchMatch, Sealed};
+        let save_nothing = |needs| Call::Save(needs, id, SaveCall::ArchiveSnapshot { before: 0 });
+        let call = AtLeader(needs.map_or(Call::Inspect(id), save_nothing));
+        match self.call_cell(self.cell_to_read(id), &call).await? {
+            Ok(_) | Err(Held(_)) => Ok(true),
+            Err(NoSuchMatch | Archived | Sealed(_) | MayBeLost(_)) => Ok(false),
+            Err(other) => Err(other.into()),
         }
     }
 

@@ -1,15 +1,14 @@
 //! The calls that one host's archive makes on another's.
 
 use super::failed;
-use crate::leader::AtLeader;
 use crate::results::Survey;
 use crate::roll_call::KnownHosts;
 use crate::rpc::Rpc;
 use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
 use futures_util::future::try_join_all;
-use ironfield_core_host::{Call, Refusal};
-use ironfield_protocol::format::Format;
+use ironfield_core_host::Call;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{CellId, Digest, FoundingId, MatchId, NodeId, NodeInfo};
 use ironfield_server_archive::{
     Blob, Cell, Checksum, Difference, Head, HeadsReport, Inquiry, Keeper, Lookup, Name, News,
@@ -78,12 +77,7 @@ impl Cell for Node {
         if id.cell() != self.info.cell {
             return Ok(false);
         }
-        use Refusal::{Archived, MayBeLost, NoSuchMatch, Sealed};
-        match AtLeader(Call::Inspect(id)).handle(self).await? {
-            Ok(_) => Ok(true),
-            Err(NoSuchMatch | Archived | Sealed(_) | MayBeLost(_)) => Ok(false),
-            Err(other) => Err(Error::from(other).into()),
-        }
+        Ok(self.is_on_replicas(Needs::met_by(self.format()), id).await?)
     }
 
     fn inherited(&self) -> Vec<CellId> {

@@ -65,7 +65,7 @@ impl Node {
         for notes in self.call_cell(cell, &ListForks(id)).await?.chunk_by(|a, b| a.id == b.id) {
             let mut fork = notes[0];
             if notes.len() > 1 {
-                let parent = self.status_unless_gone(fork.id).await?.and_then(|it| it.parent);
+                let parent = self.status_if_made(fork.id).await?.and_then(|it| it.parent);
                 fork.turns = parent.map_or(fork.turns, |it| it.turns);
             }
             forks.push(fork);

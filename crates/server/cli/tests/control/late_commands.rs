@@ -1,13 +1,16 @@
-//! Operators' commands that overlap, or that the network holds up and delivers much later.
+//! Commands that overlap, or that the network loses, or holds up and delivers much later.
 
-use crate::archive::HASTY;
+use crate::archive::{HASTY, end};
 use crate::archive_faults::{archive_a_match, objects};
 use crate::cells::{await_cells, join, start_etcd};
 use crate::feed_gaps::catch_up;
 use crate::lab::{Lab, until};
 use crate::openapi::Api;
+use crate::player::play;
+use crate::saves::post;
 use ironfield_protocol::api::ProblemCode::Unavailable;
-use ironfield_protocol::api::{NodeState, NodeStatus};
+use ironfield_protocol::api::{Created, NodeState, NodeStatus, Phase};
+use serde_json::json;
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
@@ -29,6 +32,9 @@ struct Network {
     held: Option<(Vec<u8>, TcpStream)>,
     /// What that host has sent on that connection since.
     answer: Vec<u8>,
+    /// A connection breaks before it delivers these bytes.
+    fatal: Option<&'static [u8]>,
+    has_broken: bool,
 }
 
 /// Whether these bytes have an HTTP/2 data frame that begins with a format's number and `command`.
@@ -47,7 +53,12 @@ fn proxy(listener: TcpListener, host: SocketAddr, network: Arc<Mutex<Network>>) 
         std::thread::spawn(move || {
             let mut buffer = [0; 1 << 16];
             while let Ok(len @ 1..) = from.read(&mut buffer) {
-                let Network { command, held, .. } = &mut *network.lock().unwrap();
+                let Network { command, held, fatal, has_broken, .. } =
+                    &mut *network.lock().unwrap();
+                if fatal.is_some_and(|it| buffer[..len].windows(it.len()).any(|part| part == it)) {
+                    *has_broken = true;
+                    break;
+                }
                 if command.as_ref().is_some_and(|it| carries(&buffer[..len], it)) && held.is_none()
                 {
                     return *held = Some((buffer[..len].to_vec(), to));
@@ -201,4 +212,41 @@ fn of_two_hosts_that_are_drained_at_once_only_one_goes() {
     });
     statuses.sort();
     assert_eq!(statuses, [200, 409]);
+}
+
+#[test]
+fn a_fork_whose_creation_was_lost_before_a_power_cut_is_made_once_its_parent_is_no_longer_held() {
+    const LABEL: &str = "only the creation carries this";
+    let (mut lab, network) = (Lab::new(false), Arc::<Mutex<Network>>::default());
+    (1..=3).for_each(|id| plan_behind_proxy(&mut lab, id, "--archive shared", &network));
+    let peers: Vec<_> = (1..=3).map(|id| lab.as_peer(id)).collect();
+    lab.plan(4, "gateway", "");
+    lab.servers.values_mut().for_each(|server| server.arguments.extend(peers.clone()));
+    (1..=4).for_each(|id| lab.start(id));
+    lab.await_members(4, 4);
+    let api = lab.api(4);
+    let Created { status: parent, passes } = api.create("parent", json!({}));
+    post(&api, parent.id, "fork", None, json!({})).json::<Created>();
+    let (line, body) = (format!("POST /v1/matches/{}/fork", parent.id), json!({ "label": LABEL }));
+    let fork = || api.send(&line, Some("once"), body.to_string().into());
+
+    network.lock().unwrap().fatal = Some(LABEL.as_bytes());
+    until("the key is tied, and the creation is lost", || {
+        fork().assert_refused(503, Unavailable, "");
+        network.lock().unwrap().has_broken.then_some(())
+    });
+    (1..=3).for_each(|host| lab.switch(host, "power_loss"));
+    (1..=3).for_each(|host| lab.kill(host));
+    network.lock().unwrap().fatal = None;
+    (1..=3).for_each(|host| lab.start(host));
+    api.status_once(parent.id, |it| it.held);
+    api.create("keys work again", json!({}));
+    (0..3).for_each(|_| fork().assert_refused(503, Unavailable, ""));
+
+    let players = Vec::from_iter(passes.iter().map(|pass| play(pass, true)));
+    api.status_once(parent.id, |it| !it.held && it.room.phase == Phase::Playing);
+    let made: Created = post(&api, parent.id, "fork", Some("once"), body.clone()).json();
+    assert_eq!((made.status.parent.unwrap().id, &*made.status.label), (parent.id, LABEL));
+    end(&api, parent.id);
+    players.into_iter().for_each(|it| drop(it.join().unwrap()));
 }
