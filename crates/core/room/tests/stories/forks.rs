@@ -276,6 +276,66 @@ fn a_line_of_forks_lists_no_more_occupants_than_one_match_can_have() {
     assert!(matches!(fork_with(&table, 30, |_| {}), Err(HeritageError::UnknownPlayer(..))));
 }
 
+#[test]
+#[should_panic(expected = "one who played is a no-show")]
+fn a_player_who_is_removed_in_the_last_pause_is_no_no_show_in_a_fork() {
+    let mut parent = playing(&["ann", "bob", "cat"], Policy::default());
+    parent.pause().unwrap();
+    parent.run(2);
+    parent.order(Order::Remove(Seat(2), Default::default())).unwrap();
+    parent.run(2);
+    assert!(!parent.room.result().seats[2].no_show);
+    let mut table = fork(&parent, ALL);
+    gather(&mut table);
+    end(&mut table);
+    assert!(!table.room.result().seats[2].no_show, "one who played is a no-show");
+}
+
+/// A fork of all the turns, which gives seat 2 to this player or leaves it open.
+fn recast(parent: &Table, player: Option<&str>) -> Table {
+    fork_with(parent, ALL, |it| it[2] = player.map(String::from)).unwrap()
+}
+
+#[test]
+#[should_panic(expected = "the fork omits a player of its turns")]
+fn a_fork_lists_the_first_player_of_a_seat_that_it_gives_to_another() {
+    let table = recast(&playing(&["ann", "bob", "cat"], Policy::default()), Some("max"));
+    assert_eq!(cast(&table), "ann bob max");
+    let first = table.room.result().seats[2].occupants.first().and_then(|it| it.player.clone());
+    assert_eq!(first.as_deref(), Some("cat"), "the fork omits a player of its turns");
+}
+
+#[test]
+#[should_panic(expected = "the rewind has a later player")]
+fn a_seat_that_a_fork_filled_is_open_in_its_rewind() {
+    let parent = playing(&["ann", "bob", ""], Policy::default());
+    assert_eq!(cast(&fork(&parent, 10)), "ann bob -");
+    let rewound = fork(&recast(&parent, Some("dan")), 10);
+    assert_eq!(cast(&rewound), "ann bob -", "the rewind has a later player");
+}
+
+#[test]
+#[should_panic(expected = "the rewind lacks a player")]
+fn a_seat_that_a_fork_opened_has_its_player_in_its_rewind() {
+    let parent = playing(&["ann", "bob", "cat"], Policy::default());
+    assert_eq!(cast(&fork(&parent, 10)), "ann bob cat");
+    let rewound = fork(&recast(&parent, None), 10);
+    assert_eq!(cast(&rewound), "ann bob cat", "the rewind lacks a player");
+}
+
+#[test]
+#[should_panic(expected = "the rewind is refused: UnknownPlayer")]
+fn a_backfilled_seat_that_forks_opened_and_filled_can_be_rewound() {
+    let mut parent = playing(&["ann", "bob", "cat"], Policy::default());
+    parent.order(Order::Remove(Seat(2), Default::default())).unwrap();
+    assign(&mut parent, 2, "dan").unwrap();
+    parent.run(10);
+    assert_eq!(cast(&fork(&recast(&parent, Some("eve")), 10)), "ann bob cat");
+    let refilled = recast(&recast(&parent, None), Some("eve"));
+    let rewound = fork_with(&refilled, 10, |_| {}).expect("the rewind is refused");
+    assert_eq!(cast(&rewound), "ann bob cat");
+}
+
 /// A game that the first input wins.
 struct Buzzer(Option<u8>);
 
