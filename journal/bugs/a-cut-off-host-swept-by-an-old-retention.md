@@ -23,3 +23,8 @@ A sweep of the replays or the index first asks the hosts for their retentions, a
 ## Cost
 
 Nothing expires while half of the machines are silent, until they return or their loss is accepted.
+
+## What a review found
+
+At first the index dropped a file only after a whole sweep of the replays. The sweep of the index usually deleted it sooner, so a sound cell's searches were incomplete for a while.
+It again drops a file as soon as that has expired, but has the retention confirmed first. The review's script, which takes 100 s, shows that cured. No test here covers it.

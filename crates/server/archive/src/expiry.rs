@@ -184,14 +184,10 @@ impl Archive {
                 );
             }
         };
-        let deleted = tokio::select! {
+        tokio::select! {
             deleted = self.sweep_cells(cell, section, cutoff) => deleted,
             error = objection => error,
-        }?;
-        if section == REPLAYS {
-            self.identity.note_swept_before(cutoff);
         }
-        Ok(deleted)
     }
 
     async fn sweep_cells(&self, cell: &impl Cell, section: &str, cutoff: u64) -> Result<usize> {

@@ -118,8 +118,6 @@ struct State {
     roster: Roster,
     /// How long each host would keep replays, when it last answered.
     retentions: BTreeMap<NodeId, Option<Duration>>,
-    /// The cutoff of this run's last whole sweep of the replays.
-    swept_before: u64,
     problem: Option<String>,
     failures: Failures,
     /// Whether this process has looked in the archive for an earlier founding of its cell.
@@ -198,7 +196,6 @@ impl Identity {
             saved,
             roster,
             retentions: BTreeMap::new(),
-            swept_before: 0,
             problem,
             failures: Failures::default(),
             is_earlier_copy: false,

@@ -13,14 +13,6 @@ impl Identity {
         self.state().own.retention
     }
 
-    pub fn swept_before(&self) -> u64 {
-        self.state().swept_before
-    }
-
-    pub fn note_swept_before(&self, unix_s: u64) {
-        self.state().swept_before = unix_s;
-    }
-
     /// The longest retention of any host, so that one host's setting deletes nothing for all. It goes by what each
     /// said last, which may be long ago.
     pub fn retention(&self, cell: &impl Cell) -> Result<Duration> {

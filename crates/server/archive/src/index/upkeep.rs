@@ -147,7 +147,7 @@ impl Archive {
         }
         let is_whole = added.is_ok() && !self.is_comparison_due(cell, upkeep);
         self.index.state().is_whole = is_whole;
-        self.drop_expired_files().await;
+        self.drop_expired_files(cell).await;
         let after = self.index_size();
         upkeep.unsaved_since = upkeep.unsaved_since.or((after != before).then(Instant::now));
         let is_overdue = upkeep.unsaved_since.is_some_and(|it| it.elapsed() > SAVE_EVERY);
@@ -280,12 +280,16 @@ impl Archive {
     }
 
     /// A file is younger than its matches, so they have expired once it has. The sweep deletes what this misses.
-    async fn drop_expired_files(&self) {
-        let cutoff = self.identity.swept_before();
+    async fn drop_expired_files(&self, cell: &impl Cell) {
+        let is_due = |file: &IndexFile| {
+            let newest = file.written_unix_s.max(file.newest.unix_s);
+            self.cutoff(cell, INDEX).is_ok_and(|cutoff| newest < cutoff)
+        };
         let files = self.index.state().manifest.files.clone();
-        for file in files.into_iter().filter(|it| it.written_unix_s.max(it.newest.unix_s) < cutoff)
-        {
-            self.drop_file(file).await;
+        if files.iter().any(is_due) && self.confirm_retention(cell).await.is_ok() {
+            for file in files.into_iter().filter(is_due) {
+                self.drop_file(file).await;
+            }
         }
     }
 
