@@ -21,3 +21,8 @@ It lists the cells on each round, and keeps a cursor for each. An error in one f
 ## Cost
 
 One more request a round, and one for each further cell.
+
+## What a review found
+
+A fork's replay gets a 503 while its parent's cell is down, and that held up a sound cell's feed. The referee now sets such a match aside, as for a 409.
+The test is `the_referee_reads_on_past_a_match_whose_replay_is_unavailable`.

@@ -29,7 +29,7 @@ pub struct Referee {
     pub rulings: BTreeMap<MatchId, String>,
     /// The matches that were cut off and have no result, for the league to resume.
     pub cut_offs: BTreeMap<MatchId, CutOff>,
-    /// The forks whose replay this key gets only once their ancestors have ended.
+    /// The matches whose replay cannot be had yet. This key gets a fork's only once its ancestors have ended.
     withheld: BTreeMap<MatchId, MatchResult>,
 }
 
@@ -121,11 +121,13 @@ impl Referee {
             // The seats disagree, or too few have spoken. Only the game itself can say who won.
             _ => {
                 let file = match self.get(&format!("/v1/matches/{id}/replay?version=2")) {
-                    // Neither of these may hold up the rest of the feed.
+                    // None of these may hold up the rest of the feed.
                     Err(error) if error.status().is_some_and(|it| it == 404) => {
                         return Ok(Some("void, since the replay is gone".into()));
                     }
-                    Err(error) if error.status().is_some_and(|it| it == 409) => return Ok(None),
+                    Err(error) if error.status().is_some_and(|it| it == 409 || it == 503) => {
+                        return Ok(None);
+                    }
                     answer => answer?.bytes()?,
                 };
                 let replay = Replay::read(&file, BODY_BYTES_MAX)?;

@@ -471,6 +471,23 @@ fn the_referee_asks_again_for_a_replay_that_is_withheld() {
     }
 }
 
+/// A fork's replay gets a 503 while its parent's cell is down.
+#[test]
+fn the_referee_reads_on_past_a_match_whose_replay_is_unavailable() {
+    let event = |id: u8, agreement: &str| {
+        let result = json!({ "agreement": agreement, "seats": [{ "player": "ann" }] });
+        json!({ "status": { "id": MatchId([id; 16]), "result": result } })
+    };
+    let page = |events: Value| (200, json!({ "events": events, "cursor": "1" }).to_string());
+    let first = page(json!([event(1, "unconfirmed"), event(2, "agreed")]));
+    let mut referee =
+        referee_with(vec![first, (503, String::new()), page(json!([])), (404, String::new())]);
+    for rulings in [1, 2] {
+        referee.read_feed().unwrap();
+        assert_eq!(referee.rulings.len(), rulings);
+    }
+}
+
 #[test]
 fn the_referee_counts_no_forfeit_in_a_lobby_that_was_cancelled() {
     let seats =
