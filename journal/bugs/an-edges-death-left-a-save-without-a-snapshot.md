@@ -24,3 +24,8 @@ after the search has ended reopens it, but only in its first 20 s, so that no se
 ## Cost
 
 These calls take up to 10 s longer if the backers have just gone for good. A seat that keeps reconnecting, while no other can deliver, can stretch a search to 60 s, where it was 40 s.
+
+## What a review found
+
+A suspension that began over 3 s after the loss did not wait for those seats to vouch. It now counts them for the same 10 s.
+The test is `a_suspension_waits_for_the_players_who_lost_their_edge_a_few_seconds_before`.

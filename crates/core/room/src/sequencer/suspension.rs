@@ -127,7 +127,8 @@ impl Sequencer {
             return state.turns > suspension.last_turn;
         };
         let attached = self.lifecycle.attached();
-        let expected = (state.attendance.connected | attached) - state.left;
+        let just_lost = self.uploads.just_lost(now, room);
+        let expected = (state.attendance.connected | attached | just_lost) - state.left;
         let awaited = match vote.winner() {
             Some((_, backers)) if (backers & attached).is_empty() => backers & expected,
             Some(_) => return true,

@@ -464,12 +464,17 @@ impl Uploads {
         now < deadline && (uploads.any(is_coming) || has_source && has_room)
     }
 
+    /// The seats that have only just lost their connection or edge, and are worth waiting for.
+    pub fn just_lost(&self, now: Time, room: &Room) -> SeatSet {
+        let lost = self.lost_at.iter().filter(|&(_, &at)| now - at < RETURN_WAIT);
+        let lost: SeatSet = lost.map(|(&seat, _)| seat).collect();
+        lost - self.liars - room.state.left - room.state.attendance.leaving
+    }
+
     /// Whether a seat that has only just been lost has a newer snapshot than the host and the archive do.
     fn may_a_backer_return(&self, now: Time, room: &Room, before: TurnNumber) -> bool {
         let state = &room.state;
-        let lost = self.lost_at.iter().filter(|&(_, &at)| now - at < RETURN_WAIT);
-        let lost: SeatSet = lost.map(|(&seat, _)| seat).collect();
-        let awaited = lost - self.liars - state.left - state.attendance.leaving;
+        let awaited = self.just_lost(now, room);
         room.winners(before)
             .take_while(|it| self.stored(it).is_none() && !state.saves.is_archived(it.claim))
             .any(|it| !(it.backers & awaited).is_empty())

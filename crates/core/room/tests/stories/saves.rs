@@ -569,3 +569,18 @@ fn a_backer_that_comes_and_goes_delays_a_save_only_so_long() {
         assert!(is_answered, "away for {ticks_away} ticks at a time");
     }
 }
+
+#[test]
+fn a_suspension_waits_for_the_players_who_lost_their_edge_a_few_seconds_before() {
+    let mut table = Table::playing(spec(2));
+    table.run_through(610);
+    (0..2).for_each(|seat| table.vanish(seat));
+    table.run(35);
+    suspend(&mut table).unwrap();
+    table.run(45);
+    assert_eq!(table.room.phase(), Phase::Paused);
+    table.seat_everyone();
+    vouch(&mut table, 0..2, &SMALL[0]);
+    conclude(&mut table);
+    assert_eq!(archived(&table.room).last(), Some(&646));
+}
