@@ -12,8 +12,8 @@ use serde_json::json;
 use std::collections::BTreeSet;
 use std::io::Read;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 pub const ID: MatchId = MatchId([0; 16]);
@@ -24,6 +24,10 @@ pub const SILENT_AFTER: Duration = Duration::from_millis(450);
 pub struct Cell {
     pub root: PathBuf,
     archives: [Archive; 3],
+    /// What has taken the place of each archive, if its host was restarted.
+    pub restarted: [OnceLock<Box<Archive>>; 3],
+    /// Two hosts that cannot reach each other.
+    pub cut_link: Mutex<BTreeSet<usize>>,
     pub silent: Mutex<BTreeSet<usize>>,
     /// The hosts on one side of a partition.
     pub apart: Mutex<BTreeSet<usize>>,
@@ -125,13 +129,24 @@ impl Cell {
     /// Its hosts answer calls, and do no work of their own.
     pub fn idle(root: &Path, archives: [Archive; 3]) -> Cell {
         let (silent, apart, off, drops_probes, refuses_comparisons, vouchings) = Default::default();
-        let root = root.into();
-        Cell { root, archives, silent, apart, off, drops_probes, refuses_comparisons, vouchings }
+        let (root, (restarted, cut_link)) = (root.into(), Default::default());
+        Cell {
+            root,
+            archives,
+            restarted,
+            cut_link,
+            silent,
+            apart,
+            off,
+            drops_probes,
+            refuses_comparisons,
+            vouchings,
+        }
     }
 
     /// The other hosts show that this one's disk is old.
     pub fn expose(&self, index: usize) {
-        check_disk(&self.archives[index], &[0, 1, 2], true);
+        check_disk(self.archive(index), &[0, 1, 2], true);
     }
 
     pub async fn run(root: &Path, story: impl AsyncFnOnce(&Cell)) {
@@ -191,6 +206,10 @@ impl Cell {
         (0..3).map(|index| self.host(index)).all(|host| host.archive().problem(&host).is_none())
     }
 
+    fn archive(&self, index: usize) -> &Archive {
+        self.restarted[index].get().map_or(&self.archives[index], |it| it)
+    }
+
     pub fn host(&self, index: usize) -> Host<'_> {
         Host { cell: self, index }
     }
@@ -202,11 +221,12 @@ impl Host<'_> {
         ensure!(!self.cell.silent.lock().unwrap().contains(&index), "it is silent");
         let apart = self.cell.apart.lock().unwrap();
         ensure!(apart.contains(&index) == apart.contains(&self.index), "it is cut off");
-        Ok(&self.cell.archives[index])
+        ensure!(*self.cell.cut_link.lock().unwrap() != [index, self.index].into(), "no link");
+        Ok(self.cell.archive(index))
     }
 
     pub fn archive(&self) -> &Archive {
-        &self.cell.archives[self.index]
+        self.cell.archive(self.index)
     }
 
     /// The path of the match's file with this extension.
