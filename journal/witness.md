@@ -113,6 +113,9 @@ rebooted hosts stop their group, and two players play through two true power cut
 
 In each case the hold works as before.
 
+A review also found `second-restore-accuses-disks`, which is open. A record falls back on what it said before a repair only for a disk that awaits none. If one group already stands still,
+the true disks await that one too, so a later trial's record judges them. The lead is to keep the record that accused a disk, and to judge by it any disk that it does not accuse.
+
 ## Two given-up hosts that run on
 
 This is not built. `accept-loss` could leave a fence in the bucket, for hosts to read while a peer is silent. But

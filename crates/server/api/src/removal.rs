@@ -118,7 +118,8 @@ impl Inquiry {
                     }
                     _ => format!(
                         "host {id} may have sealed matches or a divergence's files to archive; if this \
-                         lasts, mend the archive"
+                         lasts, mend the archive or its disk, or give up a sealed group's unreadable \
+                         files with `ironfield admin accept-damage GROUP`"
                     ),
                 });
             }
