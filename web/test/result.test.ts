@@ -6,7 +6,7 @@ import { blake3 } from "@noble/hashes/blake3.js";
 import { adjudicate } from "../sdk/src/index.js";
 import { Reader } from "../sdk/src/postcard.js";
 import type { Replay } from "../sdk/src/replay.js";
-import { readRemarks, readWonSnapshots, type Remarks } from "../sdk/src/result.js";
+import { readRemarks, readUnlisted, readWonSnapshots, type Remarks } from "../sdk/src/result.js";
 
 /** The forfeits of an undecided duel that has these items, one to a turn. Only seat 1 is named. */
 function forfeits(...items: { kind: string; seat: number }[]): number[] {
@@ -287,4 +287,15 @@ test("a fork makes no quitter of a seat that left after a forgery", () => {
   const items = [startedWith(0, 1), second("left"), startedWith(0)];
   const forfeits = (turn: number) => ruleOn(items, {}, [{ turn, hash: 9n, seats: [0] }]).forfeits;
   assert.deepEqual([forfeits(0), forfeits(2)], [[0], [0, 1]]);
+});
+
+test("a seat is excused only if a snapshot that the remarks had no room for was false", () => {
+  const lie = { kind: "diverged", turn: 1, hashes: [{ seat: 1, hash: 9n }] };
+  const forfeits = (hash: number) => {
+    const chain = blake3(Uint8Array.of(...new Uint8Array(39), hash));
+    const remarks: Remarks = { reissuedAt: [] };
+    readUnlisted(new Reader(Uint8Array.of(0, 1, 1, 1, 0, 1, 0, ...chain, ...chain)), remarks);
+    return forfeitsAtOnce([lie], remarks);
+  };
+  assert.deepEqual([forfeits(0), forfeits(9)], [[1], []]);
 });

@@ -68,7 +68,9 @@ pub use occupant::{Exit, Occupant};
 pub use pass::Pass;
 #[cfg(feature = "internal")]
 pub use per_seat::PerSeat;
-pub use result::{Agreement, MatchResult, Outcome, Remarks, SeatResult, WonSnapshot};
+pub use result::{
+    Agreement, MatchResult, Outcome, Remarks, SeatResult, UnlistedSnapshots, WonSnapshot,
+};
 pub use seat_set::SeatSet;
 #[cfg(feature = "internal")]
 pub use seat_set::one_byte;

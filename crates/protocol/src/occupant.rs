@@ -18,6 +18,9 @@ pub struct Occupant {
     pub exit: Option<Exit>,
     /// Whether the player was a no-show.
     pub no_show: bool,
+    /// Whether an official removed a former occupant after it had gone, which `exit` does not show.
+    #[serde(with = "added_in_3")]
+    pub removed_after_exit: bool,
 }
 
 /// How a player came to lose its seat to another.
@@ -51,6 +54,21 @@ impl MatchResult {
         unusual.map(|(seat, it)| (seat, it.open, it.occupants.clone())).collect()
     }
 
+    /// The seat and the place of each occupant who was removed after its exit.
+    pub(crate) fn late_removals(&self) -> Vec<(Seat, usize)> {
+        let seats = (0..=u8::MAX).map(Seat).zip(&self.seats);
+        let all = seats.flat_map(|(seat, it)| (0..).map(move |at| (seat, at)).zip(&it.occupants));
+        all.filter(|(_, it)| it.removed_after_exit).map(|(who, _)| who).collect()
+    }
+
+    /// Returns `None` if one of them is not listed.
+    pub(crate) fn set_late_removals(&mut self, removals: Vec<(Seat, usize)>) -> Option<()> {
+        for (seat, at) in removals {
+            self.seats.get_mut(seat.index())?.occupants.get_mut(at)?.removed_after_exit = true;
+        }
+        Some(())
+    }
+
     /// Returns `None` if one of them is of a seat that the match does not have.
     pub(crate) fn set_occupancies(&mut self, occupancies: Vec<Occupancy>) -> Option<()> {
         for (seat, open, occupants) in occupancies {
@@ -71,12 +89,17 @@ impl SeatResult {
         if let Some(at) = (0..self.occupants.len()).find(is_later_assignment) {
             *self = SeatResult {
                 player: before(at).and_then(|it| it.player.clone()),
-                removed: before(at).is_some_and(|it| it.exit == Some(Exit::Removed)),
+                removed: before(at)
+                    .is_some_and(|it| it.exit == Some(Exit::Removed) || it.removed_after_exit),
                 open: at == 0,
                 occupants: self.occupants[..at].to_vec(),
                 ..SeatResult::default()
             };
-            self.occupants.last_mut().into_iter().for_each(|last| last.exit = None);
+            if let Some(last) = self.occupants.last_mut()
+                && !std::mem::take(&mut last.removed_after_exit)
+            {
+                last.exit = None;
+            }
         }
     }
 }
@@ -104,13 +127,43 @@ pub(crate) mod added {
     }
 }
 
+/// The same for a field that format 2 lacks too.
+pub(crate) mod added_in_3 {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    fn is_in_format() -> bool {
+        #[cfg(feature = "internal")]
+        return crate::format::Needs::<3>::met_by_scope().is_some();
+        #[cfg(not(feature = "internal"))]
+        false
+    }
+
+    pub fn serialize<T: Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() || is_in_format() {
+            value.serialize(to)
+        } else {
+            to.serialize_unit()
+        }
+    }
+
+    pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<T, D::Error> {
+        if from.is_human_readable() || is_in_format() {
+            T::deserialize(from)
+        } else {
+            Ok(T::default())
+        }
+    }
+}
+
 #[test]
 fn a_match_goes_on_with_whoever_had_the_seat_at_that_turn() {
     let occupant = |player: &str, from, exit| Occupant {
         player: Some(player.into()),
         from_turn: Some(from),
         exit,
-        no_show: false,
+        ..Occupant::default()
     };
     let occupants = vec![
         occupant("ann", 10, Some(Exit::Substituted)),

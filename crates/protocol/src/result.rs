@@ -65,6 +65,35 @@ pub struct Remarks {
     /// Once the match has ended, the snapshots that a player may have loaded on others' word alone.
     #[serde(with = "crate::occupant::added")]
     pub snapshots: Vec<WonSnapshot>,
+    /// What is kept of those for which that list had no room.
+    #[serde(with = "crate::occupant::added_in_3")]
+    pub unlisted: Option<Box<UnlistedSnapshots>>,
+}
+
+/// Enough to tell whether any of some snapshots was false, though not which.
+///
+/// The order of the fields is part of a replay's layout.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnlistedSnapshots {
+    /// Each seat that may have loaded one, and the turn of the earliest.
+    pub loaders: Vec<(Seat, TurnNumber)>,
+    /// Their turns, in the order of the chains. If there are too many some are left out, and no chain can be checked.
+    pub turns: Vec<TurnNumber>,
+    /// A hash chain of their hashes.
+    pub hashes: crate::Digest,
+    /// A hash chain of their digests.
+    pub digests: crate::Digest,
+}
+
+impl UnlistedSnapshots {
+    const TURNS_MAX: usize = 16_384;
+
+    /// Adds the snapshot of `turn` to the chains.
+    pub fn add(&mut self, turn: TurnNumber, hash: crate::StateHash, digest: crate::Digest) {
+        self.turns.extend((self.turns.len() < Self::TURNS_MAX).then_some(turn));
+        self.hashes = crate::Digest::of(&[&self.hashes.0[..], &hash.0].concat());
+        self.digests = crate::Digest::of(&[self.digests.0, digest.0].concat());
+    }
 }
 
 /// A snapshot that has won its vote.

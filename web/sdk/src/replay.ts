@@ -6,6 +6,7 @@ import { equalBytes, Malformed, Reader } from "./postcard.js";
 import {
   readOccupancies,
   readRemarks,
+  readUnlisted,
   readWonSnapshots,
   readResult,
   type MatchResult,
@@ -84,5 +85,6 @@ function open(file: Uint8Array): { body: Reader } & Pick<Replay, "result" | "rem
   const [result, remarks] = [readResult(preamble), readRemarks(preamble)];
   readOccupancies(preamble, result);
   if (remarks && preamble.remaining > 0) remarks.snapshots = readWonSnapshots(preamble);
+  if (remarks && preamble.remaining > 0) readUnlisted(preamble, remarks);
   return { result, ...(remarks && { remarks }), body: from };
 }

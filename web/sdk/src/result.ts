@@ -2,7 +2,7 @@
 
 import { blake3 } from "@noble/hashes/blake3.js";
 import { findAbsences, formerOccupant } from "./absences.js";
-import { equalBytes, Malformed, type Reader } from "./postcard.js";
+import { equalBytes, Malformed, Writer, type Reader } from "./postcard.js";
 import type { Replay } from "./replay.js";
 import type { Game } from "./runner.js";
 import {
@@ -81,6 +81,16 @@ export interface Remarks {
    * Older servers kept no `digest` of the bytes.
    */
   snapshots?: { turn: number; hash: bigint; seats: number[]; digest?: Uint8Array }[];
+  /**
+   * What is kept of those for which that list had no room: the earliest that each seat may have loaded,
+   * their turns, and hash chains of their hashes and digests.
+   */
+  unlisted?: {
+    loaders: { seat: number; turn: number }[];
+    turns: number[];
+    hashes: Uint8Array;
+    digests: Uint8Array;
+  };
 }
 
 /**
@@ -184,6 +194,48 @@ export function readWonSnapshots(from: Reader): NonNullable<Remarks["snapshots"]
   return snapshots.map((it, at) => (digests[at] ? { ...it, digest: digests[at] } : it));
 }
 
+/** Adds what follows the snapshots to `remarks`. The removals that come first matter only to a fork. */
+export function readUnlisted(from: Reader, remarks: Remarks): void {
+  from.list(() => [from.u8(), from.u32()]);
+  const unlisted = from.option(() => ({
+    loaders: from.list(() => ({ seat: from.u8(), turn: from.u32() })),
+    turns: from.list(() => from.u32()),
+    hashes: from.fixed(32),
+    digests: from.fixed(32),
+  }));
+  if (unlisted) remarks.unlisted = unlisted;
+}
+
+type Referee<World> = Pick<Game<World>, "begin" | "step" | "hash"> &
+  Partial<Pick<Game<World>, "save">>;
+
+/** The seats that may have loaded a false snapshot which the remarks had no room for, and from which turn. */
+function findDoubts<World>(
+  game: Referee<World>,
+  spec: Replay["spec"],
+  turns: Turn[],
+  said: Remarks["unlisted"],
+): { seat: number; turn: number }[] {
+  if (!said) return [];
+  const [world, wanted] = [game.begin(spec), new Set(said.turns)];
+  const [hashes, digests] = [new Map<number, Uint8Array>(), new Map<number, Uint8Array>()];
+  for (const turn of turns) {
+    game.step(world, turn);
+    if (!wanted.has(turn.number)) continue;
+    hashes.set(turn.number, new Writer().hash(game.hash(world)).finish());
+    if (game.save) digests.set(turn.number, blake3(game.save(world)));
+  }
+  const isTrue = (chain: Uint8Array, truths: Map<number, Uint8Array>): boolean => {
+    let link: Uint8Array = new Uint8Array(32);
+    for (const turn of said.turns)
+      link = blake3(Uint8Array.of(...link, ...(truths.get(turn) ?? [])));
+    return equalBytes(link, chain);
+  };
+  return isTrue(said.hashes, hashes) && (!game.save || isTrue(said.digests, digests))
+    ? []
+    : said.loaders;
+}
+
 /**
  * Plays `replay` from its seed, and compares what each seat said with what really happened.
  *
@@ -198,7 +250,7 @@ export function readWonSnapshots(from: Reader): NonNullable<Remarks["snapshots"]
  * Take the replay from your own cluster, never from a player: anyone can write a valid replay.
  */
 export function adjudicate<World>(
-  game: Pick<Game<World>, "begin" | "step" | "hash"> & Partial<Pick<Game<World>, "save">>,
+  game: Referee<World>,
   { spec, turns, result, remarks }: Replay,
   outcomeOf: (world: World) => Uint8Array | null,
 ): Ruling {
@@ -207,6 +259,9 @@ export function adjudicate<World>(
   if (!last || !hasEvent(last, "ended")) {
     throw new Error("the replay does not reach the end of the match");
   }
+  const doubts = findDoubts(game, spec, turns, remarks?.unlisted);
+  const isInDoubt = (seat: number, turn: number): boolean =>
+    doubts.some((it) => it.seat === seat && it.turn < turn);
   const [world, reported] = [game.begin(spec), reportedHashes(turns, result, remarks)];
   const [spoke, lied] = [new Set<number>(), new Set<number>()];
   const [mistaken, formerLiars] = [new Set<number>(), new Set<Occupant>()];
@@ -231,7 +286,7 @@ export function adjudicate<World>(
     }
     for (const word of hashes) {
       const former = formerOccupant(result, word.seat, turn.number);
-      const isLie = isFalse(word) && turn.number < forgedAt;
+      const isLie = isFalse(word) && turn.number < forgedAt && !isInDoubt(word.seat, turn.number);
       if (!former) (isLie ? lied : isFalse(word) ? mistaken : spoke).add(word.seat);
       else if (isLie) formerLiars.add(former);
     }
@@ -243,15 +298,17 @@ export function adjudicate<World>(
     const wasDecided = decidedAt < (turnsAtOutcome ?? 0);
     if (outcome === null || !wasDecided || !equalBytes(said, outcome)) {
       rightAtTheEnd.delete(seat);
-      (forgedAt < (turnsAtOutcome ?? 0) ? mistaken : lied).add(seat);
+      const givenAt = turnsAtOutcome ?? 0;
+      (forgedAt < givenAt || isInDoubt(seat, givenAt) ? mistaken : lied).add(seat);
     }
   }
   const ending = turns.find((turn) => hasEvent(turn, "ending"));
   const isSuspended = turns.some(suspends);
   // A game may take any requested `ending` for its whistle, but a suspension's decides nothing.
   if (ending && decidedAt > ending.number - Number(isSuspended)) outcome = null;
+  // Anybody may have vouched for a forgery that is not listed.
   const honest = [...spoke]
-    .filter((it) => !lied.has(it) && !mistaken.has(it))
+    .filter((it) => doubts.length === 0 && !lied.has(it) && !mistaken.has(it))
     .sort((a, b) => a - b);
   const dishonest = [...lied].sort((a, b) => a - b);
   const recovered = dishonest.filter((seat) => rightAtTheEnd.has(seat));
@@ -259,7 +316,7 @@ export function adjudicate<World>(
     spec,
     turns,
     result,
-    forgedAt,
+    Math.min(forgedAt, ...doubts.map((it) => it.turn)),
   );
   // Whoever is away from a suspended match may return to its fork, and that may decide the game.
   const canBeQuit = outcome === null && !isSuspended;

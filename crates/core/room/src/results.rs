@@ -95,7 +95,13 @@ impl MatchState {
         let may_mislead = |won: &WonSnapshot| !self.possible_loaders(won, seats).is_empty();
         let wins = (self.phase == Phase::Ended)
             .then(|| self.snapshot_votes.wins(self.results.shows_digests));
-        Remarks { reissued_at, snapshots: wins.into_iter().flatten().filter(may_mislead).collect() }
+        let unlisted =
+            self.snapshot_votes.withdrawals.unlisted.as_ref().filter(|_| wins.is_some()).cloned();
+        Remarks {
+            reissued_at,
+            unlisted,
+            snapshots: wins.into_iter().flatten().filter(may_mislead).collect(),
+        }
     }
 
     /// The seats whose present player has not vouched for a snapshot, and may have loaded it on others' word.

@@ -266,7 +266,11 @@ impl MatchState {
     }
 
     fn list_next_occupant(&mut self, seat: Seat, exit: Exit) {
-        let former = Occupant { exit: Some(exit), ..self.present_occupant(seat) };
+        let removed_after_exit = exit != Exit::Removed
+            && self.officials.removed.contains(seat)
+            && Needs::<3>::met_by_scope().is_some();
+        let former =
+            Occupant { exit: Some(exit), removed_after_exit, ..self.present_occupant(seat) };
         let occupants = self.seating.occupants.entry(seat).or_default();
         occupants.pop();
         occupants.extend((!self.seating.open.contains(seat)).then_some(former));
@@ -280,6 +284,7 @@ impl MatchState {
             player: self.results.players.get(&seat).cloned(),
             from_turn: listed.and_then(|it| it.from_turn),
             exit: None,
+            removed_after_exit: false,
             no_show: self.no_shows(seat.0.saturating_add(1)).contains(seat),
         }
     }

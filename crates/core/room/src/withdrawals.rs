@@ -9,7 +9,9 @@ use ironfield_protocol::format::{Needs, Since};
 use ironfield_protocol::limits::WITHDRAWALS_KEPT;
 use ironfield_protocol::turn::Divergence;
 use ironfield_protocol::upstream::Withdrawal;
-use ironfield_protocol::{Digest, PerSeat, Seat, SeatSet, StateHash, TurnNumber, WonSnapshot};
+use ironfield_protocol::{
+    Digest, PerSeat, Seat, SeatSet, StateHash, TurnNumber, UnlistedSnapshots, WonSnapshot,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -98,6 +100,9 @@ pub(crate) struct Withdrawals {
     /// The wins that are too old to be watched, and may have misled a seat.
     #[serde(default, with = "Since::<3>")]
     pub retired: Vec<WonSnapshot>,
+    /// What is kept of those that were too many.
+    #[serde(default, with = "Since::<3>")]
+    pub unlisted: Option<Box<UnlistedSnapshots>>,
 }
 
 impl Withdrawals {
@@ -133,7 +138,12 @@ impl Withdrawals {
             let mut counts = PerSeat::<u32>::default();
             kept.iter().flat_map(|(_, loaders)| loaders.iter()).for_each(|seat| counts[seat] += 1);
             let fewest = |&at: &usize| kept[at].1.iter().map(|seat| counts[seat]).min();
-            kept.remove((0..kept.len()).rev().max_by_key(fewest).unwrap_or(0));
+            let (won, loaders) = kept.remove((0..kept.len()).rev().max_by_key(fewest).unwrap_or(0));
+            let unlisted = self.unlisted.get_or_insert_default();
+            unlisted.add(won.turn, won.hash, won.digest.unwrap_or_default());
+            unlisted.loaders.extend(loaders.iter().map(|seat| (seat, won.turn)));
+            unlisted.loaders.sort_unstable();
+            unlisted.loaders.dedup_by_key(|&mut (seat, _)| seat);
         }
         self.retired.extend(kept.into_iter().map(|(won, _)| won));
     }

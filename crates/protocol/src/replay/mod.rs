@@ -275,17 +275,22 @@ impl Preamble {
         let encode = |(result, remarks): (&MatchResult, &Remarks)| {
             let (mut bytes, occupancies) = (Vec::new(), result.occupancies());
             frame::put_value(&mut bytes, &(result, remarks));
-            if !occupancies.is_empty() || !remarks.snapshots.is_empty() {
+            let latest = (result.late_removals(), &remarks.unlisted);
+            let has_latest = !latest.0.is_empty() || latest.1.is_some();
+            if has_latest || !occupancies.is_empty() || !remarks.snapshots.is_empty() {
                 frame::put_value(&mut bytes, &occupancies);
             }
-            if !remarks.snapshots.is_empty() {
+            if has_latest || !remarks.snapshots.is_empty() {
                 let all =
                     remarks.snapshots.iter().map(|it| (it.turn, it.hash, Recipients(it.seats)));
                 frame::put_value(&mut bytes, &Vec::from_iter(all));
             }
             let digests = Vec::from_iter(remarks.snapshots.iter().map(|it| it.digest));
-            if digests.iter().any(Option::is_some) {
+            if has_latest || digests.iter().any(Option::is_some) {
                 frame::put_value(&mut bytes, &digests);
+            }
+            if has_latest {
+                frame::put_value(&mut bytes, &latest);
             }
             bytes
         };
@@ -328,7 +333,7 @@ impl Preamble {
     }
 }
 
-/// All but the result may be absent. Bytes that follow the digests are ignored, so that a later version can add more.
+/// All but the result may be absent. Bytes that follow the known fields are ignored, so that a later version can add more.
 fn parse_result(mut bytes: &[u8]) -> Result<(MatchResult, Remarks), ReplayError> {
     let mut result: MatchResult = frame::take_value(&mut bytes).map_err(|_| ReplayError::Result)?;
     let mut remarks: Remarks = take_if_present(&mut bytes)?;
@@ -342,6 +347,8 @@ fn parse_result(mut bytes: &[u8]) -> Result<(MatchResult, Remarks), ReplayError>
         digest: digests.next().flatten(),
     };
     remarks.snapshots = snapshots.into_iter().map(won).collect();
+    result.set_late_removals(take_if_present(&mut bytes)?).ok_or(ReplayError::Result)?;
+    remarks.unlisted = take_if_present(&mut bytes)?;
     Ok((result, remarks))
 }
 

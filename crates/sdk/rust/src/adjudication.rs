@@ -10,7 +10,8 @@ use absences::Absences;
 use ironfield_protocol::replay::Replay;
 use ironfield_protocol::turn::{EndReason, Event};
 use ironfield_protocol::{
-    Digest, Exit, MatchResult, Outcome, Seat, SeatSet, StateHash, TurnNumber, WonSnapshot,
+    Digest, Exit, MatchResult, Outcome, Seat, SeatSet, StateHash, TurnNumber, UnlistedSnapshots,
+    WonSnapshot,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -86,6 +87,8 @@ pub fn adjudicate<G: Game>(
         return Err(AdjudicationError::Incomplete);
     }
     let reported = reported_hashes(replay);
+    let doubts = doubts::<G>(replay);
+    let is_in_doubt = |seat, turn| doubts.iter().any(|it| it.0 == seat && Some(it.1) < turn);
     let mut world = G::begin(&replay.header().spec);
     let (mut decided, mut forged_at) = (None, None);
     let (mut spoke, mut mistaken, mut dishonest) = (SeatSet::EMPTY, SeatSet::EMPTY, SeatSet::EMPTY);
@@ -107,7 +110,9 @@ pub fn adjudicate<G: Game>(
                 recovered = SeatSet::from_iter(who(true)) - who(false).collect();
             }
             for &(seat, word) in hashes {
-                let is_lie = is_false(word) && forged_at.is_none();
+                let is_lie = is_false(word)
+                    && forged_at.is_none()
+                    && !is_in_doubt(seat, Some(turn.number()));
                 match former_occupant(result, seat, turn.number()) {
                     Some(at) => former_liars.extend(is_lie.then_some((seat, at))),
                     None if is_lie => dishonest.insert(seat),
@@ -126,7 +131,8 @@ pub fn adjudicate<G: Game>(
     // A game may take any requested `Ending` for its whistle, but a suspension's decides nothing.
     let turns_of_play = ending.map_or(TurnNumber::MAX, |(last, _)| last + u32::from(!is_suspended));
     let in_play = decided.clone().filter(|&(turn, _)| turn < turns_of_play);
-    let absences = Absences::of(replay, result, forged_at);
+    let misled_from = doubts.iter().map(|it| it.1).chain(forged_at).min();
+    let absences = Absences::of(replay, result, misled_from);
     // Whoever is away from a suspended match may return to its fork, and that may decide the game.
     let can_be_quit = in_play.is_none() && !is_suspended;
     let (mut absent, mut contenders, mut former_occupants) = (SeatSet::EMPTY, 0, Vec::new());
@@ -138,7 +144,8 @@ pub fn adjudicate<G: Game>(
             };
             if !decided.as_ref().is_some_and(is_true) {
                 recovered.remove(seat);
-                let may_be_misled = forged_at.is_some() && forged_at < said.turns_at_outcome;
+                let may_be_misled = forged_at.is_some() && forged_at < said.turns_at_outcome
+                    || is_in_doubt(seat, said.turns_at_outcome);
                 if may_be_misled { &mut mistaken } else { &mut dishonest }.insert(seat);
             }
         }
@@ -171,13 +178,30 @@ pub fn adjudicate<G: Game>(
         .map(|(last, _)| last);
     Ok(Ruling {
         outcome,
-        honest: spoke - mistaken - dishonest,
+        // Anybody may have vouched for a forgery that is not listed.
+        honest: if doubts.is_empty() { spoke - mistaken - dishonest } else { SeatSet::EMPTY },
         dishonest,
         recovered: recovered & dishonest,
         forfeits: dishonest | absent,
         resume_from,
         former_occupants,
     })
+}
+
+/// The seats that may have loaded a false snapshot which the remarks had no room for, and from which turn.
+fn doubts<G: Game>(replay: &Replay) -> &[(Seat, TurnNumber)] {
+    let Some(said) = &replay.remarks().unlisted else { return &[] };
+    let mut truths = BTreeMap::from_iter(said.turns.iter().map(|&it| (it, Default::default())));
+    let mut world = G::begin(&replay.header().spec);
+    for turn in replay.turns() {
+        world.step(&turn);
+        if let Some(truth) = truths.get_mut(&turn.number()) {
+            *truth = (world.hash(), Digest::of(&world.save()));
+        }
+    }
+    let mut truth = UnlistedSnapshots::default();
+    said.turns.iter().for_each(|turn| truth.add(*turn, truths[turn].0, truths[turn].1));
+    if (truth.hashes, truth.digests) == (said.hashes, said.digests) { &[] } else { &said.loaders }
 }
 
 /// Which of the seat's occupants had it at `turn`, unless that is the last.

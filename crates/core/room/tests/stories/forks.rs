@@ -10,9 +10,9 @@ use ironfield_protocol::api::{Phase, Presence, RoomStatus};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::registration::{Policy, Registration};
-use ironfield_protocol::replay::{Header, Replay};
+use ironfield_protocol::replay::{Codec, Header, Replay};
 use ironfield_protocol::turn::Turn;
-use ironfield_protocol::{Digest, MatchSpec, Seat, StateHash, TurnNumber};
+use ironfield_protocol::{Digest, Exit, MatchSpec, Seat, StateHash, TurnNumber};
 
 pub const ALL: TurnNumber = TurnNumber::MAX;
 
@@ -71,8 +71,19 @@ fn heritage(parent: &Table, turns: TurnNumber) -> Heritage {
     let mut reader = LogReader::new(parent.room.spec().clone(), turns);
     parent.turns.iter().for_each(|it| _ = reader.read(&Turn::parse(it).unwrap()).unwrap());
     // An ended match has a replay, which says no more than its turns and its result.
-    let status = (!parent.room.is_ended()).then(|| parent.room.status());
-    reader.finish(&parent.room.result(), status.as_ref())
+    match parent.room.is_ended() {
+        true => reader.finish(replay(parent).result().unwrap(), None),
+        false => reader.finish(&parent.room.result(), Some(&parent.room.status())),
+    }
+}
+
+/// The match's replay, as read from its file.
+pub fn replay(table: &Table) -> Replay {
+    let mut replay = Replay::new(Header { spec: table.room.spec().clone(), ..Header::default() });
+    table.turns.iter().for_each(|turn| replay.push(turn).unwrap());
+    replay.set_result(Some(table.room.result()));
+    replay.set_remarks(table.room.status().remarks);
+    Replay::read(&replay.write(Codec::Plain), usize::MAX).unwrap()
 }
 
 /// Forks a match as the API does, with the players that `recast` leaves.
@@ -176,7 +187,6 @@ fn seats_that_go_in_a_last_pause_stay_gone_in_a_fork_and_in_its_rewind_and_are_n
 }
 
 #[test]
-#[should_panic(expected = "the fork expects a removed player")]
 fn a_dropped_player_who_is_removed_and_replaced_in_the_last_pause_stays_gone_in_a_fork() {
     let mut parent = playing(&["ann", "bob", "cat", "dan"], Policy::default());
     parent.say_outcome(1, b"bob wins");
@@ -190,7 +200,15 @@ fn a_dropped_player_who_is_removed_and_replaced_in_the_last_pause_stays_gone_in_
     assert_eq!(cast(&fork(&parent, ALL)), "ann (bob) cat dan");
     assign(&mut parent, 1, "eve").unwrap();
     parent.run(2);
-    assert_ne!(cast(&fork(&parent, ALL)), "ann bob cat dan", "the fork expects a removed player");
+    for close in [|_: &mut Table| {}, end] {
+        close(&mut parent);
+        let table = fork(&parent, ALL);
+        assert_eq!(cast(&table), "ann (bob) cat dan", "the fork expects a removed player");
+        // The removal excuses it no more than it did in the parent.
+        let bob = table.room.result().seats.remove(1);
+        assert!(bob.removed && bob.occupants[0].exit == Some(Exit::Dropped));
+    }
+    assert_eq!(cast(&fork(&parent, 20)), "ann bob cat dan");
 }
 
 #[test]
@@ -302,10 +320,7 @@ impl Game for Buzzer {
 }
 
 fn former_players_who_forfeit(table: &Table) -> Vec<String> {
-    let mut replay = Replay::new(Header { spec: table.room.spec().clone(), ..Header::default() });
-    table.turns.iter().for_each(|turn| replay.push(turn).unwrap());
-    replay.set_result(Some(table.room.result()));
-    let ruling = adjudicate(&replay, |game: &Buzzer| Some(vec![game.0?])).unwrap();
+    let ruling = adjudicate(&replay(table), |game: &Buzzer| Some(vec![game.0?])).unwrap();
     ruling.former_occupants.into_iter().filter(|it| it.forfeits).flat_map(|it| it.player).collect()
 }
 

@@ -1,9 +1,9 @@
 //! Random matches, in which two seats do as they please and change hands. The ruling must blame nobody else.
 
 use crate::seating::{assignment, come, needs};
-use crate::table::{TRUE, Table, spec};
+use crate::table::{TRUE, Table, claim, seats, spec};
 use fastrand::Rng;
-use ironfield_client::{Game, adjudicate};
+use ironfield_client::{Game, Ruling, adjudicate};
 use ironfield_core_room::Order;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::registration::Policy;
@@ -165,4 +165,38 @@ fn no_player_forfeits_who_plays_on_or_still_has_time_to_come() {
             );
         }
     }
+}
+
+/// Seats 0 and 1 vouch for so many snapshots, which are true but for the `first`. Seat 2 vouches for none, gives a
+/// false outcome and leaves.
+fn ruling_after_snapshots(count: u32, first: (u64, &[u8])) -> Ruling {
+    let mut table = Table::playing(MatchSpec { snapshot_every_turns: 60, ..spec(3) });
+    for turn in (1..=count).map(|count| 60 * count) {
+        table.run_through(turn);
+        let (hash, state) = if turn == 60 { first } else { (TRUE, &[][..]) };
+        (0..2).for_each(|seat| table.act(seat, Action::Vouch(claim(turn, hash, state))));
+    }
+    table.say_outcome(2, b"lost");
+    table.act(2, Action::Leave);
+    table.run(10);
+    crate::forks::end(&mut table);
+    table.fail_over();
+    let replay = crate::forks::replay(&table);
+    assert!(replay.remarks().snapshots[0].turn > 60, "the first snapshot is still listed");
+    adjudicate(&replay, |_: &Stalemate| None).unwrap()
+}
+
+#[test]
+fn a_forgerys_victim_is_not_blamed_however_many_other_snapshots_it_has_missed() {
+    for (count, forgery) in [(560, (666, &b""[..])), (560, (TRUE, b"forged")), (17_000, (666, b""))]
+    {
+        let ruling = ruling_after_snapshots(count, forgery);
+        assert_eq!((ruling.forfeits, ruling.honest), (seats(&[]), seats(&[])));
+    }
+}
+
+#[test]
+fn a_lone_cheat_gains_nothing_by_missing_more_snapshots_than_are_listed() {
+    let ruling = ruling_after_snapshots(560, (TRUE, b""));
+    assert_eq!((ruling.dishonest, ruling.honest), (seats(&[2]), seats(&[0, 1])));
 }
