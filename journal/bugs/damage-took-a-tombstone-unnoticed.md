@@ -1,6 +1,6 @@
 # Damage took a tombstone, and a group went back to an old log
 
-**State:** fixed, unless the batch's summary is lost too. **Found by:** the simulator's seed 9079187 of `plain,departures,losses,forget`.
+**State:** fixed. **Found by:** the simulator's seed 9079187 of `plain,departures,losses,forget`.
 
 ## How it showed
 
@@ -12,12 +12,14 @@ Corruption had taken host 2's tombstone. The batch's summary said that the repli
 
 ## Fix
 
-Tombstones are in the summary too. Damage that takes a batch and its summary, before a later inventory, can still take one unnoticed. That is the known issue `damage-takes-a-tombstone`.
+Tombstones are in the summary too. Damage that takes a batch and its summary leaves the host in doubt until a later inventory, so each inventory now brings the tombstones with it.
+A log that an older build wrote gains that at the first start of this one.
 
 ## Test
 
-`a_dropped_replicas_tombstone_outlives_damage_to_its_batch`, which failed first. `a_tombstone_that_is_lost_with_its_summary_leaves_its_host_in_doubt` is expected to fail.
+`a_dropped_replicas_tombstone_outlives_damage_to_its_batch`, `a_tombstone_that_is_lost_with_its_summary_is_missed_or_comes_back_with_the_inventory` and
+`a_renewed_tombstone_that_is_lost_with_its_summary_comes_back_with_the_inventory`. Each failed first.
 
 ## Cost
 
-A few bytes for each tombstone. Older builds read such a summary, since it has the same records as a batch.
+A busy host writes about 40 bytes a second for each replica that it has dropped, until that group is disbanded. Older builds read such a summary, since it has the same records as a batch.

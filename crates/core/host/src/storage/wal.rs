@@ -286,11 +286,13 @@ impl Wal {
         (self.doubt.is_some() && !self.holds(group)).then_some(Extent::UNKNOWN)
     }
 
-    /// Writes every group's extent, unless none has changed since the last time.
+    /// Writes every group's extent, unless none has changed since the last time. That ends the doubt which
+    /// earlier damage would raise, so the tombstones of the dropped replicas go with it.
     pub fn take_inventory(&mut self) {
         if std::mem::take(&mut self.changed_since_inventory) {
             self.put(&Record::Inventory(self.extents.clone(), self.doubt.clone()));
             self.repeat_doubt();
+            self.repeat_replicas_tombstones();
         }
     }
 
@@ -451,6 +453,10 @@ impl Wal {
         self.tombstones = None;
         self.repeat_doubt();
         self.add_tombstones(now, disbanded);
+        self.repeat_replicas_tombstones();
+    }
+
+    fn repeat_replicas_tombstones(&mut self) {
         for (group, tombstone) in self.notes.tombstones.clone() {
             self.put_with_summary(&Record::Note(Note::Tombstone(group, tombstone)));
         }

@@ -324,10 +324,8 @@ fn a_dropped_replicas_tombstone_outlives_damage_to_its_batch() {
     assert_eq!(disk.without(&[0]).notes.notes.tombstone(GROUP), Some(tombstone));
 }
 
-/// The known issue `damage-takes-a-tombstone`. An inventory ends the doubt, but lists no tombstone.
 #[test]
-#[should_panic(expected = "the host passes for one that never had the replica")]
-fn a_tombstone_that_is_lost_with_its_summary_leaves_its_host_in_doubt() {
+fn a_tombstone_that_is_lost_with_its_summary_is_missed_or_comes_back_with_the_inventory() {
     let mut disk = Disk::with_entries_to(2);
     disk.wal.forget(GROUP);
     disk.wal.add_tombstone(Time::ZERO, GROUP, Tombstone { at: at(2, 2), term: 2 });
@@ -346,4 +344,23 @@ fn a_tombstone_that_is_lost_with_its_summary_leaves_its_host_in_doubt() {
         is_kept_or_missed(disk.without(&[3, 4])),
         "the host passes for one that never had the replica"
     );
+}
+
+/// No record is left of the replica, so nothing shows that it has been dropped.
+#[test]
+fn a_renewed_tombstone_that_is_lost_with_its_summary_comes_back_with_the_inventory() {
+    let (mut disk, tombstone) = (Disk::with_entries_to(2), Tombstone { at: at(2, 2), term: 2 });
+    disk.wal.add_tombstone(Time::ZERO, IDLE, tombstone);
+    disk.wal.forget(IDLE);
+    disk.wal.take_inventory();
+    disk.flush();
+    disk.batches.clear();
+    disk.wal.renew_tombstones(Time::ZERO, Vec::new());
+    (3..=4).for_each(|index| disk.append(2, &[entry(at(2, index))]));
+    disk.wal.take_inventory();
+    disk.flush();
+    assert_eq!(disk.without(&[0, 1]).find_doubt(), None);
+    for lost in [&[0, 1][..], &[0, 1, 2]] {
+        assert_eq!(disk.without(lost).notes.notes.tombstone(IDLE), Some(tombstone));
+    }
 }
