@@ -20,6 +20,7 @@ A bucket is in no host's backup.
 3. Until that read, a replica that is not current answers no survey, and finishes none that lacks a current majority. It waits 5 s at
    most, from when a survey first needs it.
 4. What a host writes while a replica waits for repair counts only against a disk that waits for repair too, so that a trial of backups does not get the original disks accused.
+   The record also keeps the last age of each disk that has run meanwhile, by which that disk is judged if it comes back.
 5. A record names the incarnations that led up to it. If every replica has since taken part in another, the cell has gone on without that history, and the record is only replaced.
 
 A review on real processes found the need for the last two. Without them the record was true, but stopped groups that had lost nothing.
@@ -112,9 +113,6 @@ rebooted hosts stop their group, and two players play through two true power cut
 - By rule 4, a match that is made during a trial of backups is lost with them, as it is without a bucket. Its id gets a 503.
 
 In each case the hold works as before.
-
-A review also found `second-restore-accuses-disks`, which is open. A record falls back on what it said before a repair only for a disk that awaits none. If one group already stands still,
-the true disks await that one too, so a later trial's record judges them. The lead is to keep the record that accused a disk, and to judge by it any disk that it does not accuse.
 
 ## Two given-up hosts that run on
 

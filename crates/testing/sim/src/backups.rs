@@ -81,7 +81,7 @@ pub fn note_rollback(machine: usize, disk: &mut Disk, world: &mut World) {
         .register
         .founding
         .and_then(|it| AgeRecord::decode(disk.age_records.borrow().get(&it)?));
-    let is_on_record = record.is_some_and(|it| it.saved.1 > past.age_of(it.saved.0));
+    let is_on_record = record.is_some_and(|it| it.latest.saved.1 > past.age_of(it.latest.saved.0));
     let (hidden, owned_up) = (&mut world.operator.losses.hidden, state.owned_up);
     // A second restore may go forward again, to beyond all that a witness has heard.
     for earlier in hidden.iter_mut().filter(|it| it.machine == machine && it.owned_up >= owned_up) {

@@ -15,7 +15,7 @@ pub fn perform(
     world: &mut World,
 ) -> Done {
     if let Some(bytes) = to_store {
-        let is_synced = |it: AgeRecord| it.saved.1 <= disk.saved.age_of(it.saved.0);
+        let is_synced = |it: AgeRecord| it.latest.saved.1 <= disk.saved.age_of(it.latest.saved.0);
         let is_true = AgeRecord::decode(&bytes).is_some_and(is_synced);
         world.oracle.expect("witness", is_true, || "a host records more than it has synced");
         // A write that fails may have landed.

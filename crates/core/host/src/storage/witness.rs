@@ -22,15 +22,26 @@ const ASK_EVERY: Duration = Duration::from_secs(2);
 /// How long surveys wait for a bucket that does not answer. Matches must not depend on it.
 const AWAITED_FOR: Duration = Duration::from_secs(5);
 
+/// How many earlier disks a record remembers. One that it has dropped is judged by the latest.
+const EARLIER_MAX: usize = 16;
+
 /// What a host keeps in the bucket: an age that it has synced.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AgeRecord {
     founding: FoundingId,
     host: NodeId,
-    /// It names the incarnations that led up to that. Its ages may be unsynced, and accuse nobody.
+    /// If a replica awaits repair: the last progress from before that, and then the last of each disk since.
+    earlier: Vec<DiskProgress>,
+    pub latest: DiskProgress,
+}
+
+/// How far one of a host's disks has come.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskProgress {
+    /// The incarnation in which it was last found to be old. That tells an exposed backup from its original.
+    owned_up: Incarnation,
+    /// It names the incarnations that led up to `saved`. Its ages may be unsynced, and accuse nobody.
     history: Past,
-    /// If a replica awaits repair, the `history` and `saved` of the last record from before that.
-    before_repair: Option<(Past, (Incarnation, Age))>,
     pub saved: (Incarnation, Age),
 }
 
@@ -47,6 +58,21 @@ impl AgeRecord {
         (Digest::of(body) == Digest(digest)).then_some(record)
     }
 
+    /// How far the disk that a run has started on must have come. What was saved in a trial of backups is no
+    /// loss to the disk that they stood in for.
+    fn expected_of(&self, notes: &Notes, awaits_repair: bool) -> &DiskProgress {
+        match self.earlier.split_first() {
+            // A disk that awaits no repair is no copy of one that did.
+            Some((before_repair, _)) if !awaits_repair => before_repair,
+            Some((_, since)) => {
+                since.iter().find(|it| it.owned_up == notes.owned_up()).unwrap_or(&self.latest)
+            }
+            None => &self.latest,
+        }
+    }
+}
+
+impl DiskProgress {
     /// Whether every replica has taken part in an incarnation that the recorded history never had. If that history
     /// was lost, the groups have gone on without it, and to stop them now would save no turn.
     fn is_overtaken(&self, notes: &Notes) -> bool {
@@ -57,8 +83,8 @@ impl AgeRecord {
     }
 
     /// The register of a peer that has heard only this.
-    fn as_register(&self) -> Register {
-        let AgeRecord { founding, host, saved: (incarnation, age), .. } = *self;
+    fn as_register(&self, founding: FoundingId, host: NodeId) -> Register {
+        let (incarnation, age) = self.saved;
         let mut register = Register { founding: Some(founding), ..Register::default() };
         register.incarnations.merge([(host, incarnation)]);
         register.ages.note(host, incarnation, age);
@@ -77,8 +103,9 @@ pub struct Witness {
     recorded: (Incarnation, Age),
     /// Whether a replica awaited repair then, so that this age does not count against every disk.
     is_provisional: bool,
-    /// What it last recorded while no replica awaited repair.
-    before_repair: (Past, (Incarnation, Age)),
+    /// What it last recorded while no replica awaited repair, and then of each disk since.
+    before_repair: DiskProgress,
+    during_repair: Vec<DiskProgress>,
     /// When the next request may be made. It is `None` while one is unfinished, and if there is no bucket.
     next_request: Option<Time>,
 }
@@ -107,10 +134,19 @@ impl Witness {
             && Needs::<3>::met_by(wal.format).is_some();
         self.next_request.take_if(|at| now >= *at && (self.is_unread || has_news))?;
         let history = wal.notes.register().ages.of(host).clone();
-        let before_repair = awaits_repair.then(|| self.before_repair.clone());
-        let record = AgeRecord { founding, host, history, before_repair, saved: wal.saved_age };
+        let latest = DiskProgress { owned_up: wal.notes.owned_up(), history, saved: wal.saved_age };
+        let earlier = if awaits_repair { self.earlier_than(&latest) } else { Vec::new() };
+        let record = AgeRecord { founding, host, earlier, latest };
         let to_store = (!self.is_unread).then(|| record.encode(wal.format));
         Some(Job::Witness { founding, to_store })
+    }
+
+    /// What to keep of other disks beside `latest`. One that has come back supersedes those that stood in for it.
+    fn earlier_than(&self, latest: &DiskProgress) -> Vec<DiskProgress> {
+        let mut parts = self.during_repair.split(|it| it.owned_up == latest.owned_up);
+        let others = parts.next().unwrap_or_default();
+        let kept = &others[others.len().saturating_sub(EARLIER_MAX)..];
+        [&self.before_repair].into_iter().chain(kept).cloned().collect()
     }
 
     /// Takes the outcome of a request. If that has read a record of `host`, this returns it as a peer's register.
@@ -125,21 +161,19 @@ impl Witness {
         self.next_request = Some(now + ASK_EVERY);
         let (held, founding) = (held?, wal.notes.register().founding?);
         let was_unread = std::mem::take(&mut self.is_unread);
-        let mut record =
+        let record =
             AgeRecord::decode(&held).filter(|it| (it.founding, it.host) == (founding, host))?;
-        self.before_repair =
-            record.before_repair.clone().unwrap_or_else(|| (record.history.clone(), record.saved));
-        // A disk that awaits no repair is no copy of one that did.
-        if let Some(earlier) = record.before_repair.take_if(|_| was_unread && !awaits_repair) {
-            (record.history, record.saved) = earlier;
-        }
-        if was_unread && record.is_overtaken(&wal.notes) {
+        let mut all = record.earlier.iter().chain([&record.latest]).cloned();
+        (self.before_repair, self.during_repair) = (all.next()?, all.collect());
+        let progress =
+            if was_unread { record.expected_of(&wal.notes, awaits_repair) } else { &record.latest };
+        if was_unread && progress.is_overtaken(&wal.notes) {
             tracing::info!("every group here has gone on since the bucket's record of this disk");
             return None;
         }
-        self.recorded = record.saved;
-        self.is_provisional = record.before_repair.is_some();
-        was_unread.then(|| record.as_register())
+        self.recorded = progress.saved;
+        self.is_provisional = *progress != self.before_repair;
+        was_unread.then(|| progress.as_register(founding, host))
     }
 
     /// Whether a survey that would rely on an unproven disk should wait a little longer for the bucket.

@@ -290,6 +290,36 @@ fn backups_are_exposed_though_another_group_has_stood_still_since_before_they_we
     assert_is_exposed(&mut cell, id);
 }
 
+/// The operator tries backups from before and after the first restore, and a match is made on each.
+#[test]
+fn the_true_disks_play_on_after_trials_of_backups_though_another_group_stands_still() {
+    for trials in [&[0][..], &[1], &[1, 0, 1]] {
+        let (mut cell, standing, first) = backed_up();
+        restore(&mut cell, &first);
+        assert_is_exposed(&mut cell, standing);
+        let id = create(&mut cell);
+        cell.watch(id, HOSTS[0]);
+        cell.run_ms(5000);
+        let backups = [(first, standing), (cell.disks.clone(), id)];
+        create(&mut cell);
+        cell.run_ms(5000);
+        let originals = cell.disks.clone();
+        for &trial in trials {
+            restore(&mut cell, &backups[trial].0);
+            assert_is_exposed(&mut cell, backups[trial].1);
+            create(&mut cell);
+            cell.run_ms(5000);
+        }
+        restore(&mut cell, &originals);
+        cell.run_ms(5000);
+        assert_eq!(cell.raft_leaders(id).len(), 1, "the true disks are accused");
+        create(&mut cell);
+        cell.run_ms(5000);
+        restore(&mut cell, &originals);
+        assert_is_exposed(&mut cell, id);
+    }
+}
+
 #[test]
 fn a_match_that_is_made_before_the_bucket_answers_does_not_hide_the_backups() {
     let (mut cell, id, backups) = backed_up();
