@@ -1,6 +1,6 @@
 # `decommission` still dropped a desync's evidence
 
-**State:** fixed in part; the rest is [stopped-host-takes-evidence](../../docs/known-issues.md#stopped-host-takes-evidence). **Found by:** an independent test of an earlier fix.
+**State:** fixed. The rule for silent hosts has since been [replaced](a-stopped-host-took-the-evidence.md). **Found by:** an independent test of an earlier fix.
 
 ## How it showed
 

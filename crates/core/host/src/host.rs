@@ -95,6 +95,7 @@ impl Host {
             founding,
             tombstones_last_shared: 0,
             seals_seen: 0,
+            has_evidence: None,
             whole_marks: Default::default(),
             unknown_matches: Default::default(),
             periodic,

@@ -7,16 +7,19 @@ use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
 use bytes::Bytes;
 use futures_util::future::{try_join, try_join_all};
-use ironfield_core_host::{Evidence, EvidenceId, EvidenceTask};
+use ironfield_core_host::{Call, Evidence, EvidenceId, EvidenceTask};
 use ironfield_protocol::api::{DivergenceReport, Postmortem, Side, SideReport, SideState};
 use ironfield_protocol::client::SnapshotClaim;
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{MatchId, StateHash, TurnNumber};
 use ironfield_server_archive::{Attached, Attachment, Blob, Lookup, streaming};
 use ironfield_server_host::EvidenceJob;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 use tokio::sync::Semaphore;
+
+const DECLARE_WITHIN: Duration = Duration::from_millis(100);
 
 impl Node {
     /// Archives a piece of evidence, in one of these `slots`.
@@ -42,6 +45,22 @@ impl Node {
         };
         files.push(Attached::new(self, room, name, json.into()).await?);
         archive.attach_only_copies(self, &files, slots).await
+    }
+
+    /// Tells the core whether evidence is set aside here, whenever that changes. Never returns.
+    pub(crate) async fn keep_declaring_evidence(&self) {
+        let Ok(host) = self.host() else { return };
+        let mut declared = None;
+        loop {
+            tokio::time::sleep(DECLARE_WITHIN).await;
+            if let Some(has_some) = host.archive.has_set_aside()
+                && declared != Some(has_some)
+                && let Some(needs) = Needs::met_by(self.membership.versions().in_use())
+                && host.core.call(Call::NoteEvidence(needs, has_some)).await.is_ok()
+            {
+                declared = Some(has_some);
+            }
+        }
     }
 
     pub(crate) async fn divergence(

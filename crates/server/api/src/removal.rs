@@ -141,6 +141,12 @@ impl Inquiry {
                      accept-loss {id}`"
                 ));
             }
+            Some(Obstacle::Evidence) => {
+                return Some(format!(
+                    "host {id} does not answer, and had evidence of a divergence that the archive may \
+                     lack; start it, or, if its disk is gone for good, run `ironfield admin accept-loss {id}`"
+                ));
+            }
             Some(Obstacle::Silent(hosts)) => {
                 return Some(format!(
                     "host(s) {} do not answer, and may share a group with host {id}; start them, or \
@@ -179,13 +185,6 @@ impl Inquiry {
         });
         let why = of_archive.or(of_groups);
         let Some(own) = self.evidence.report_of(id) else {
-            // It may have the second copy. Were it removed, the first could follow as soon as its host stopped.
-            let holder = self.evidence.reports.iter().find(|it| it.has_unarchived_evidence);
-            if let Some(holder) = holder.filter(|_| why.is_none()).map(|it| it.status.info.id) {
-                return Some(format!(
-                    "host {id} does not answer, and host {holder} {UNARCHIVED_EVIDENCE}"
-                ));
-            }
             return why.map(|why| {
                 format!(
                     "{why}. Start it until `health` has nothing to say of the archive; or, if its disk is \

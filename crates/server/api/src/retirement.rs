@@ -203,8 +203,14 @@ impl Rpc for ConfirmEmpty {
         if let Some(&group) = overview.kept_for_lost_turns.first() {
             return Err(Error::conflict(format_args!("it {}", last_files(group))));
         }
-        if host.archive.has_set_aside() {
-            return Err(Error::conflict(format_args!("it {UNARCHIVED_EVIDENCE}")));
+        match host.archive.has_set_aside() {
+            Some(true) => return Err(Error::conflict(format_args!("it {UNARCHIVED_EVIDENCE}"))),
+            None => {
+                return Err(Error::conflict(
+                    "it has yet to read `unarchived` in its data directory",
+                ));
+            }
+            Some(false) => {}
         }
         let is_recovering = overview.groups.iter().any(|group| group.role == Role::Recovering);
         if is_recovering || overview.is_in_doubt || !overview.ready && !node.is_draining() {

@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::sync::Semaphore;
@@ -31,12 +32,20 @@ pub struct SetAside {
     shared: Mutex<BTreeSet<Name>>,
     /// All the files that are known to be here.
     waiting: Mutex<BTreeSet<Name>>,
+    /// Whether `waiting` has those of earlier runs.
+    is_listed: AtomicBool,
 }
 
 impl SetAside {
     pub fn new(home: &Home) -> SetAside {
-        let (shared, waiting) = Default::default();
-        SetAside { data: home.data.clone(), disk: Watchdog::new(THREADS), shared, waiting }
+        let (shared, waiting, is_listed) = Default::default();
+        SetAside {
+            data: home.data.clone(),
+            disk: Watchdog::new(THREADS),
+            shared,
+            waiting,
+            is_listed,
+        }
     }
 
     fn waiting(&self) -> MutexGuard<'_, BTreeSet<Name>> {
@@ -83,9 +92,11 @@ impl Archive {
         }
     }
 
-    /// Whether this host's data directory has attachments that the archive may lack.
-    pub fn has_set_aside(&self) -> bool {
-        !self.set_aside.waiting().is_empty()
+    /// Whether this host's data directory has attachments that the archive may lack. It is `None` while that is unknown.
+    pub fn has_set_aside(&self) -> Option<bool> {
+        let is_listed = self.set_aside.is_listed.load(Ordering::Acquire);
+        let has_some = !self.set_aside.waiting().is_empty();
+        (has_some || is_listed).then_some(has_some)
     }
 
     /// Has these attachments archived later, though this host stops. It takes format 3 to outlast its disk too.
@@ -143,6 +154,7 @@ impl Archive {
         };
         let found = self.aside(0, list).await?.concat();
         self.set_aside.waiting().extend(found);
+        self.set_aside.is_listed.store(true, Ordering::Release);
         let mut names = Vec::from_iter(self.set_aside.waiting().clone());
         // A state's bytes go first, so that one which is listed can be downloaded.
         names.sort_by_key(|name| !matches!(name, Name::Attachment(.., Attachment::State(_))));

@@ -116,6 +116,9 @@ pub enum Call {
     /// Removes that host, in the way that [`RemovalCase::call`](crate::RemovalCase::call) says. The caller
     /// sends this to every host. The answer is `Reply::Done`.
     Remove { format: Needs<2>, host: NodeId, was_lost: bool },
+    /// Says whether this host's data directory has evidence of a divergence that the archive may lack. The
+    /// answer is `Reply::Done`.
+    NoteEvidence(Needs<3>, bool),
 }
 
 /// A step in suspending or forking a match.
@@ -306,6 +309,9 @@ pub struct DeparturesView {
     /// Each host that may have turns of a sealed group which the archive lacks, with one such group.
     #[serde(default, with = "OptionalSince::<3>")]
     pub needed_for_seals: BTreeMap<NodeId, GroupId>,
+    /// The hosts that last said that they had evidence of a divergence to archive.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub needed_for_evidence: Vec<NodeId>,
 }
 
 /// One host, as another sees it.

@@ -42,6 +42,8 @@ pub enum Obstacle {
     LastFiles(GroupId),
     /// It does not answer, and had a log or files of this sealed group that the archive may lack.
     Unarchived(GroupId),
+    /// It does not answer, and had evidence of a divergence that the archive may lack.
+    Evidence,
 }
 
 impl RemovalCase<'_> {
@@ -83,7 +85,14 @@ impl RemovalCase<'_> {
         if !silent.is_empty() {
             return Some(Obstacle::Silent(silent));
         }
-        if self.has_nothing_to_lose() || self.is_vacated(self.host) {
+        if self.has_nothing_to_lose() {
+            return None;
+        }
+        let mut holders = self.cores.values().flat_map(|core| &core.departures.needed_for_evidence);
+        if own.is_none() && holders.any(|&it| it == self.host) {
+            return Some(Obstacle::Evidence);
+        }
+        if self.is_vacated(self.host) {
             return None;
         }
         let mut needed = self.cores.values().map(|core| &core.departures.needed_for_seals);

@@ -4,6 +4,7 @@ use crate::cell::ages::{Age, Ages};
 use crate::cell::decisions::{Decisions, Verdict};
 use crate::cell::incarnation::Incarnation;
 use ironfield_protocol::NodeId;
+use ironfield_protocol::format::OptionalSince;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -15,6 +16,9 @@ pub struct Departures {
     removals: BTreeMap<NodeId, Removal>,
     /// The first host had no group with the second, which had saved this much. That holds until it saves more.
     partings: BTreeMap<(NodeId, NodeId), (Incarnation, Age)>,
+    /// Whether each host has a divergence's evidence that the archive may lack. Only that host raises the version.
+    #[serde(default, with = "OptionalSince::<3>")]
+    evidence: BTreeMap<NodeId, ((Incarnation, u64), bool)>,
 }
 
 /// The end of one disk's membership. The greater of two is the newer.
@@ -76,7 +80,20 @@ impl Departures {
         holds((one, other)) || holds((other, one))
     }
 
+    /// Takes a host's own word, in its `incarnation`.
+    pub fn declare_evidence(&mut self, host: NodeId, incarnation: Incarnation, has_some: bool) {
+        let ((latest, count), known) = self.evidence.get(&host).copied().unwrap_or_default();
+        if has_some != known {
+            self.evidence.insert(host, ((latest.max(incarnation), count + 1), has_some));
+        }
+    }
+
+    pub fn holders_of_evidence(&self) -> impl Iterator<Item = NodeId> {
+        self.evidence.iter().filter(|(_, (_, has_some))| *has_some).map(|(&host, _)| host)
+    }
+
     pub fn merge(&mut self, other: Departures) {
+        keep_newer(&mut self.evidence, other.evidence);
         keep_newer(&mut self.requests, other.requests);
         keep_newer(&mut self.removals, other.removals);
         keep_newer(&mut self.partings, other.partings);

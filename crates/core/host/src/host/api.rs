@@ -68,6 +68,10 @@ impl Host {
             }
             Call::AsOf(version, order) => return self.on_order(id, *order, Some(version)),
             Call::Init => self.init(None),
+            Call::NoteEvidence(_, has_some) => {
+                self.has_evidence = Some(has_some);
+                Ok(Reply::Done)
+            }
             Call::NoteRefounding(founding) => {
                 if cx.cell.register.untraced.losses.insert(founding) {
                     return self.answer_when_saved(id);

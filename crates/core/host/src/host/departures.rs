@@ -98,6 +98,14 @@ impl Host {
         }
     }
 
+    /// Has the register say whether this host has evidence to archive, so that it is not removed once it has stopped.
+    pub(super) fn declare_evidence(&mut self) {
+        if let Some(has_some) = self.has_evidence {
+            let (me, incarnation) = (self.cx.me(), self.cx.wal.notes.incarnation());
+            self.cx.cell.register.departures.declare_evidence(me, incarnation, has_some);
+        }
+    }
+
     pub(super) fn departures(&self) -> DeparturesView {
         let Register { departures, ages, incarnations, sealed_holdings, .. } =
             &self.cx.cell.register;
@@ -116,6 +124,7 @@ impl Host {
             possible_partners: silent.filter(|_| self.is_admitted()).map(partners).collect(),
             needed_for_seals: sealed_holdings
                 .needed(|it| !self.cx.cell.is_lost(it) && !departures.is_removed(it)),
+            needed_for_evidence: departures.holders_of_evidence().collect(),
         }
     }
 }

@@ -51,6 +51,7 @@ impl Host {
         self.cx.wal.add_ages(&self.cx.cell.register.ages);
         self.cx.wal.renew_tablets(now, now - self.cx.config.compact_every);
         self.declare_sealed_holdings();
+        self.declare_evidence();
         self.report_status();
         self.tend_timelines();
         self.shed_uploads();

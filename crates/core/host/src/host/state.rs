@@ -25,6 +25,8 @@ pub struct Host {
     pub(super) whole_marks: BTreeMap<GroupId, WholeMarks>,
     /// How many sealed groups the register named when this host last looked.
     pub(super) seals_seen: usize,
+    /// Whether the data directory has a divergence's evidence to archive, once the server has said.
+    pub(super) has_evidence: Option<bool>,
     pub(super) unknown_matches: UnknownMatches,
     pub(super) periodic: PeriodicTasks,
     pub(super) logged_matches: LoggedMatches,

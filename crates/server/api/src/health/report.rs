@@ -76,13 +76,12 @@ impl Rpc for GetReport {
             },
             None => None,
         };
-        let has_unarchived_evidence =
-            node.host.as_ref().is_some_and(|it| it.archive.has_set_aside());
+        let has_evidence = node.host.as_ref().and_then(|it| it.archive.has_set_aside());
         // This keeps a host from being removed in every format, whichever build asks.
         for own in
             overview.iter_mut().flat_map(|it| &mut it.hosts).filter(|it| it.id == node.info.id)
         {
-            own.vacated &= !has_unarchived_evidence;
+            own.vacated &= has_evidence == Some(false);
         }
         let is_sound = node.host.is_none() || overview.as_ref().is_some_and(|view| view.ready);
         let state = match (node.is_draining(), is_sound && node.is_serving()) {
@@ -140,7 +139,7 @@ impl Rpc for GetReport {
             is_leaving: node.is_leaving(),
             load: node.own_load(),
             archive_problem,
-            has_unarchived_evidence,
+            has_unarchived_evidence: has_evidence == Some(true),
             unix_s: Some(now),
             keys: node.keys.summary(),
             clashes: node.membership.clashes(),

@@ -107,7 +107,8 @@ async fn an_only_copy_goes_to_a_second_machine_without_waiting_for_a_silent_arch
     // This never sleeps, so the paused clock stands still. Its limit is only so that a broken test ends.
     let copied = async {
         let began = std::time::Instant::now();
-        while (0..3).filter(|&it| cell.host(it).archive().has_set_aside()).count() < 2 {
+        while (0..3).filter(|&it| cell.host(it).archive().has_set_aside() == Some(true)).count() < 2
+        {
             assert!(began.elapsed() < Duration::from_secs(40), "it is only in memory");
             tokio::task::yield_now().await;
         }

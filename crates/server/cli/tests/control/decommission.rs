@@ -234,9 +234,7 @@ fn a_host_is_not_removed_while_it_has_evidence_that_the_archive_lacks() {
     lab.start(4);
     lab.await_members(1, 4);
     let state = crate::desyncs::leave_evidence_aside(&lab, 4, 0, "s3/bucket");
-    // It looks for what it has set aside as it starts.
-    lab.kill(4);
-    lab.start(4);
+    restart_on_planted_evidence(&mut lab, 4);
     until("the request is taken", || {
         let answer = lab.api(1).try_send("POST /v1/nodes/4/decommission", None, vec![]);
         answer.filter(|it| it.status < 300)
@@ -249,6 +247,17 @@ fn a_host_is_not_removed_while_it_has_evidence_that_the_archive_lacks() {
     std::fs::remove_dir(&state).unwrap();
     lab.await_error(4, "has been removed");
     assert!(state.is_file());
+}
+
+/// A host looks for what it has set aside as it starts. Until it is back, no host knows of a file that a test put there.
+fn restart_on_planted_evidence(lab: &mut Lab, host: u32) {
+    use ironfield_protocol::api::{Cluster, NodeState};
+    lab.kill(host);
+    lab.start(host);
+    until("the host is back", || {
+        let nodes = lab.api(1).try_get::<Cluster>("/v1/cluster")?.nodes;
+        nodes.into_iter().find(|it| it.info.id.0 == host && it.state == NodeState::Ready)
+    });
 }
 
 /// A cell with a bucket, whose further hosts `holders` have evidence that the bucket refuses, and are leaving.
@@ -276,8 +285,7 @@ fn leaving_with_evidence(
             std::fs::create_dir_all(own.parent().unwrap()).unwrap();
             std::fs::copy(first, own).unwrap();
         }
-        lab.kill(host);
-        lab.start(host);
+        restart_on_planted_evidence(&mut lab, host);
     }
     for &host in holders {
         until("the request is taken", || {
@@ -316,7 +324,7 @@ fn a_leaving_host_with_evidence_is_not_removed_while_it_restarts() {
     let (mut lab, _s3, state) = leaving_with_evidence(Format::NEWEST, &[4, 5]);
     for host in [4, 5] {
         lab.kill(host);
-        await_obstacle(&lab, host, "does not answer, and host");
+        await_obstacle(&lab, host, "does not answer, and had evidence");
         lab.start(host);
         await_obstacle(&lab, host, &format!("host {host} has evidence"));
     }
@@ -325,11 +333,44 @@ fn a_leaving_host_with_evidence_is_not_removed_while_it_restarts() {
     assert!(state.is_file());
 }
 
-/// A known issue. No host that answers knows of the evidence.
 #[test]
-#[should_panic(expected = "the evidence is gone")]
 fn a_stopped_host_is_kept_for_the_only_copy_of_evidence() {
-    let (mut lab, _s3, _) = leaving_with_evidence(Format::NEWEST, &[4]);
+    let (mut lab, _s3, state) = leaving_with_evidence(Format::NEWEST, &[4]);
     lab.kill(4);
     await_obstacle(&lab, 4, "evidence");
+    (1..=3).for_each(|host| lab.kill(host));
+    (1..=3).for_each(|host| lab.start(host));
+    await_obstacle(&lab, 4, "evidence");
+    std::fs::remove_dir(&state).unwrap();
+    lab.start(4);
+    lab.await_members(1, 3);
+    assert!(state.is_file());
+}
+
+#[test]
+fn a_stopped_host_with_evidence_is_removed_once_its_loss_is_accepted() {
+    let (mut lab, _s3, _) = leaving_with_evidence(Format::NEWEST, &[4]);
+    lab.kill(4);
+    await_obstacle(&lab, 4, "accept-loss 4");
+    until("the loss is accepted", || {
+        lab.run(1, "admin accept-loss 4").status.success().then_some(())
+    });
+    lab.await_members(1, 3);
+}
+
+#[test]
+fn a_restarted_host_is_kept_while_it_cannot_list_its_evidence() {
+    let (mut lab, _s3, state) = leaving_with_evidence(Format::NEWEST, &[4]);
+    lab.kill(4);
+    let (folder, hidden) = (lab.path("data-4/unarchived"), lab.path("hidden"));
+    std::fs::rename(&folder, &hidden).unwrap();
+    // A link to itself cannot be read, even by root.
+    std::os::unix::fs::symlink(&folder, &folder).unwrap();
+    lab.start(4);
+    await_obstacle(&lab, 4, "a divergence's files");
+    std::fs::remove_dir(&state).unwrap();
+    std::os::unix::fs::symlink(&hidden, lab.path("link")).unwrap();
+    std::fs::rename(lab.path("link"), &folder).unwrap();
+    lab.await_members(1, 3);
+    assert!(state.is_file());
 }
