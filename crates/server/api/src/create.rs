@@ -155,6 +155,12 @@ impl Node {
                 step = creation.on_answer(Err(Refusal::Full), clock::now());
                 continue;
             }
+            if matches!(call, Call::Clear(..))
+                && self.call_cell(cells[0], &EnsureUpgraded).await.is_err()
+            {
+                step = creation.on_answer(Err(Refusal::Unavailable), clock::now());
+                continue;
+            }
             let request = Deliver { to, call };
             let answers = join_all(cells.iter().map(|&cell| self.deliver(cell, &request))).await;
             failure = answers.iter().find_map(|answer| match answer {

@@ -14,6 +14,7 @@ use crate::api::keys::{KeyRequest, KnownCell, OtherKeys};
 use crate::group::idempotency;
 use fastrand::Rng;
 use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, MatchId, MatchSpec, NodeId, Time};
 use places::Places;
@@ -63,7 +64,7 @@ pub enum Recipient {
 #[derive(Debug)]
 pub enum Step {
     /// Wait for `after`, make the call, and pass the result to [`Creation::on_answer`]. No answer
-    /// counts as [`Refusal::Unavailable`].
+    /// counts as [`Refusal::Unavailable`]. So does a [`Call::Clear`] for a cell of format 1, which must not be sent.
     Ask {
         after: Duration,
         cell: CellId,
@@ -92,6 +93,10 @@ enum Awaiting {
     Search {
         next_width: usize,
     },
+    /// Telling the key's home which cells the search has cleared, so that other searches need not ask them.
+    Report {
+        next_width: usize,
+    },
     Place(CellId),
     Allocate,
     /// Tying the key to `id` in some cells of its order, of which the first has the index `from`.
@@ -112,6 +117,7 @@ pub struct Creation {
     unsettled: Vec<CellId>,
     /// What the others have said of the keys that bypassed the home.
     asked: BTreeMap<CellId, OtherKeys>,
+    has_reported: bool,
     places: Places,
     awaiting: Awaiting,
 }
@@ -143,7 +149,16 @@ impl Creation {
         asking.home = order.first().copied().unwrap_or_default();
         let unsettled = if wanted.key.is_some() { order.clone() } else { Vec::new() };
         let (asked, awaiting) = (BTreeMap::new(), Awaiting::Allocate);
-        let mut creation = Creation { wanted, asking, order, unsettled, asked, places, awaiting };
+        let mut creation = Creation {
+            wanted,
+            asking,
+            order,
+            unsettled,
+            asked,
+            has_reported: false,
+            places,
+            awaiting,
+        };
         let step = creation.search(1, 1, now);
         (creation, step)
     }
@@ -156,6 +171,11 @@ impl Creation {
         use Awaiting::*;
         match self.awaiting {
             Search { next_width } => self.on_searched(answers, next_width, now),
+            // Whatever the answer, the home is searched again, for what others have reported meanwhile.
+            Report { next_width } => {
+                self.unsettled.insert(0, self.asking.home);
+                self.search(1, next_width, now)
+            }
             Tie { id, from } => self.on_tied(answers, id, from),
             awaiting => match (awaiting, answers.remove(0)) {
                 (Place(cell), Ok(Reply::Host(host))) => {
@@ -190,6 +210,8 @@ impl Creation {
 
     fn on_searched(&mut self, answers: Vec<Answer>, width: usize, now: Time) -> Step {
         let mut failures = Vec::new();
+        let is_at_home = self.unsettled.first() == Some(&self.asking.home);
+        let unasked = self.unsettled.len() - answers.len();
         for (cell, answer) in self.unsettled.clone().into_iter().zip(answers) {
             match answer {
                 Ok(Reply::Id(id)) if id.cell() == cell => return self.create(id),
@@ -210,8 +232,26 @@ impl Creation {
         }
         match failures.into_iter().find(|(cell, _)| self.unsettled.contains(cell)) {
             Some((_, answer)) => refused(answer),
-            None => self.search(width, width * SEARCH_GROWTH, now),
+            // Other searches are under way, so the next cell has probably cleared the rest.
+            None if is_at_home && self.unsettled.len() < unasked => {
+                self.search(1, SEARCH_GROWTH, now)
+            }
+            None => {
+                self.report(width).unwrap_or_else(|| self.search(width, width * SEARCH_GROWTH, now))
+            }
         }
+    }
+
+    /// Shares what the search has found, before its first round of many cells.
+    fn report(&mut self, next_width: usize) -> Option<Step> {
+        if self.has_reported || next_width.min(self.unsettled.len()) <= SEARCH_GROWTH {
+            return None;
+        }
+        let have_none = self.asked.iter().filter(|(_, others)| **others == OtherKeys::HasNone);
+        let have_none = have_none.map(|(&cell, _)| cell).collect();
+        let call = Call::Clear(Needs::met_by(Format::NEWEST)?, self.asking.clone(), have_none);
+        (self.has_reported, self.awaiting) = (true, Awaiting::Report { next_width });
+        Some(ask_leaders(&[self.asking.home], call))
     }
 
     fn place(&mut self, otherwise: Refusal) -> Step {

@@ -230,9 +230,7 @@ fn creates_share_a_new_clusters_first_search() {
     assert!(cluster.searches < 50 * 49, "{}", cluster.searches);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the creates have not shared their search")]
 fn a_burst_of_creates_shares_a_slow_first_search() {
     let mut cluster = Cluster::of(50);
     let mut tries = Vec::from_iter((0..500).map(|key| begin(wanted(key), &cluster.list, "")));
@@ -241,6 +239,27 @@ fn a_burst_of_creates_shares_a_slow_first_search() {
     }
     assert_eq!(cluster.matches.len(), 500);
     assert!(cluster.searches < 3 * 50 * 49, "the creates have not shared their search");
+}
+
+#[test]
+fn a_burst_of_retries_finds_its_matches_among_new_cells_though_some_reports_are_lost() {
+    let mut cluster = Cluster::of(2);
+    cluster.create(0..250);
+    let made = cluster.matches.clone();
+    (2..50).for_each(|_| cluster.add(""));
+    let mut tries = Vec::from_iter((0..500).map(|key| begin(wanted(key), &cluster.list, "")));
+    let (mut rng, mut lost) = (Rng::with_seed(1), 0);
+    while let Some(at) = rng.choice(0..tries.len()) {
+        let it = &mut tries[at];
+        if matches!(calls(&it.step), Some((_, Call::Clear(..)))) && rng.bool() {
+            it.step = it.creation.on_answer(Err(Refusal::Unavailable), Time::ZERO);
+            lost += 1;
+        } else if !cluster.advance(it, Time::ZERO) {
+            assert!(matches!(tries.swap_remove(at).step, Step::Archived(_)));
+        }
+    }
+    assert!(lost > 0);
+    assert!(made.iter().all(|(key, ids)| cluster.matches[key] == *ids), "a second match");
 }
 
 #[test]
