@@ -2025,3 +2025,18 @@ An independent review read these changes, tried them as a cheat, and repeated th
 
 The changed checks of forgeries, Q10, Q15, Q24, timelines, departures, pairs and pushed crowds are as strict as before, or follow a documented change. Two are laxer: `fleet` with deaths 75 s apart,
 and the test of a slowly emptied bucket, which may now give `accept-archive` twice.
+
+## Checks that were restored, at 9a2c5a3b
+
+Each scenario was run once with seed 1, and held.
+
+| Check | What it now requires | Scenarios |
+|---|---|---|
+| Creates after a loss | Every key that a sound disk has is retried, and must get its own match, even if that is cut off | `given-up`, `seal`, `backups` |
+| The load's replays | One may be short only if the feed has its cut-off | The same |
+| A held match's replay | It gets no 409 between two statuses that say it is held at one turn, nor after a loss that cuts it off | Those, and `power-cuts` |
+
+Two scenarios failed first, since they had fallen behind the product:
+
+- `given-up` wanted a 404 for a match that a sealed group has no trace of. The API now documents a 409, which is allowed for the same matches, and from the same moment.
+- `backups` needs backups that nothing exposes, and the bucket's [records](witness.md) now stop its groups. It deletes those records with the restore, and keeps every check.

@@ -69,7 +69,7 @@ class Backend:
         self.rooms, self.tasks, self.files, self.stopping, self.is_over = {}, set(), {}, False, False
         self.lives, self.readers = [], []
         self.names_links = False  # whether players send the aside `Link`
-        self.keys_lost = -1  # Matches from before this time may have lost their idempotency keys.
+        self.key_losses = []  # When each loss of disks was over, and the matches whose keys a sound disk had.
         self.may_end = asyncio.Event()
         self.may_end.set()
 
@@ -100,6 +100,7 @@ class Backend:
             self.files.setdefault(line["file"], (room, answer))
         elif op == "feed":
             line["events"] = [e for e in map(self.own_event, answer["events"]) if e]
+            line["cut_offs"] = [e["status"]["id"] for e in answer["events"] if e["kind"] == "cut_off"]
         elif op == "list":
             line["listed"] = [[m["label"][6:], m["id"]] for m in answer["matches"] if m["label"].startswith("audit ")]
         elif "spec" in answer.get("status", answer):
@@ -322,7 +323,8 @@ class Room:
 
     def keeps_its_key(self):
         """docs/api.md: a retry finds its match, "unless the retired cell was the match's own"."""
-        return self.home() not in self.cell.closing and self.opened > self.backend.keys_lost
+        is_on_a_disk = all(self.opened > over or self.name in kept for over, kept in self.backend.key_losses)
+        return self.home() not in self.cell.closing and is_on_a_disk
 
     def creation(self, op="create"):
         key, label = {"Idempotency-Key": self.name}, f"audit {self.name}"

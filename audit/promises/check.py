@@ -241,16 +241,19 @@ class Verdict:
             target.write(zstandard.ZstdDecompressor().stream_reader(source, read_across_frames=True).read())
         try:
             record = self.checker["Record"]([plain])
+            with open(plain) as lines:
+                ids = {it["room"]: it["id"] for it in (json.loads(line) for line in lines if '"id":' in line)}
         except self.checker["Malformed"] as problem:
             return print(f"the load tester's record cannot be used: {problem}", file=sys.stderr)
         finally:
             plain.unlink()
         safety, counts = ("P2", "P3", "P4", "P5", "P6", "P9", "P14", "P15", "P18"), defaultdict(lambda: {"cases": 0})
 
+        cut_offs = {match for call in self.of["call"] for match in call.get("cut_offs", [])}
+
         def on_failure(room, promise, text):
-            # The load's record does not say which matches were cut off.
             is_cut_off = is_short_replay(promise, text) or stops_where_replay_does(room, promise, text)
-            if promise in safety and not (self.of["at stake"] and is_cut_off):
+            if promise in safety and not (self.of["at stake"] and is_cut_off and ids[room.name] in cut_offs):
                 self.expect("Q24", False, f"{promise} in the load's {text}")
 
         for room in record.rooms.values():

@@ -100,7 +100,7 @@ class LossChecks:
         deniable_from = min(given_up, default=inf) if self.stake["may_vanish"] else inf
         for call in self.denials:
             is_newer_than_backups = self.stake["may_vanish"] and self.stake["reason"] == "ahead"
-            is_due = call["until"] > deniable_from if call["code"] == 404 else is_newer_than_backups
+            is_due = call["until"] > deniable_from or call["code"] == 409 and is_newer_than_backups
             self.expect("Q6", is_due, describe(call))
         for bye in self.of["bye"]:
             if bye["why"] == "NoSuchMatch" and bye["t"] < match.ended_by:
@@ -108,7 +108,16 @@ class LossChecks:
                 self.expect("Q6", is_due, f"{bye['c']} got NoSuchMatch from node {bye['node']} (t={bye['t']:.0f})")
         later = [call for call in self.calls if call["t"] > self.stake["t"]]
         for call in later:
-            self.expect("Q12", call["code"] in (None, 200, 201, 404, 409, 503), describe(call))
+            op, code = call["op"], call["code"]
+            self.expect("Q12", code in (None, 200, 201, 404, 409, 503), describe(call))
+            if code in (None, 503) or call in self.denials:
+                continue
+            if op in ("replay", "result"):
+                # It never plays again, so it is held, stopped or over.
+                self.expect("Q9", code == 200, describe(call))
+            elif op in ("create", "clash") and not self.stake["may_vanish"]:
+                is_due = code == 409 if op == "clash" else code == 201 and call in self.answers
+                self.expect("Q4", is_due, f"it is {self.id}, and {describe(call)}")
         answers = [call for call in later if call in self.answers]
         for call in answers:
             status = call["status"]

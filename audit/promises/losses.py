@@ -3,6 +3,7 @@
 import asyncio
 import random
 import re
+import shutil
 import signal
 from asyncio import gather, sleep
 from collections import defaultdict
@@ -73,10 +74,11 @@ async def learn_fates(backend: Backend, rooms: list[Room], seconds: int) -> None
     expect("Q114", not waiting, f"after {seconds} s there was no word of {[tasks[task] for task in waiting]}")
 
 
-def lose_keys(nemesis: Nemesis, before: float) -> None:
-    """A seal forgets idempotency keys, so earlier creates are no longer retried. A control loses none."""
+def lose_keys(nemesis: Nemesis, floors: Floors, before: float) -> None:
+    """Keys that no sound disk need have may be forgotten, so those creates are not retried. A control loses none."""
     if not nemesis.is_control:
-        nemesis.backend.keys_lost = before
+        earlier = [loss for loss in nemesis.backend.key_losses if loss[0] < inf]
+        nemesis.backend.key_losses = [*earlier, (before, floors)]
 
 
 async def compare_replays(backend: Backend, rooms: list[Room]) -> None:
@@ -168,7 +170,7 @@ async def given_up(nemesis: Nemesis) -> None:
         floors = await sound_turns(backend)
         async with nemesis.several():
             began = now()
-            lose_keys(nemesis, before=inf)
+            lose_keys(nemesis, floors, before=inf)
             async with nemesis.during("isolate", c):
                 backend.lives += [backend.spawn(room.end()) for room in rooms[:4]]
                 strays = [Room(backend, f"unknown to C {count}.{n}", [Client] * 2) for n in range(40)]
@@ -191,7 +193,7 @@ async def given_up(nemesis: Nemesis) -> None:
             await gather(cell.start(a), cell.start(b))
             await sleep(5)
             await do_as_health_says(nemesis, chance.choice(cell.nodes))
-            lose_keys(nemesis, before=now())
+            lose_keys(nemesis, floors, before=now())
             note("fault", began, until=now(), what=kind, nodes=[a, b, c])
             await gather(*(nemesis.harm("power", host, 0.5) for host in cell.hosts))
             await learn_fates(backend, staked or rooms, 30)
@@ -215,7 +217,7 @@ async def seal(nemesis: Nemesis) -> None:
     floors = await sound_turns(backend)
     async with nemesis.several():
         began = now()
-        lose_keys(nemesis, before=inf)
+        lose_keys(nemesis, floors, before=inf)
         async with nemesis.during("isolate", c):
             await sleep(2)
             await gather(*(cell.switch(host, "archive_down on") for host in (a, b)))  # So only they have the results.
@@ -245,7 +247,7 @@ async def seal(nemesis: Nemesis) -> None:
         await gather(cell.start(a), cell.start(b))
         await sleep(10)
         await nemesis.heal()
-        lose_keys(nemesis, before=now())
+        lose_keys(nemesis, floors, before=now())
         note("fault", began, until=now(), what="seal", nodes=[a, b, c])
     await nemesis.recovery()
     await sleep(10)
@@ -268,7 +270,7 @@ async def backups(nemesis: Nemesis) -> None:
         floors = await sound_turns(backend)
         async with nemesis.several():
             began = now()
-            lose_keys(nemesis, before=inf)
+            lose_keys(nemesis, floors, before=inf)
             for host in cell.hosts:
                 cell.signal(host, signal.SIGSTOP)
             await gather(*map(nemesis.back_up, cell.hosts))
@@ -287,9 +289,12 @@ async def backups(nemesis: Nemesis) -> None:
             staked = put_at_stake([] if nemesis.is_control else live, floors, "ahead")
             for host in [] if nemesis.is_control else cell.hosts:
                 await cell.replace_disk(host, backup=True)
+            if not nemesis.is_control:
+                # The bucket's records would expose the backups, and no match would be held.
+                shutil.rmtree(cell.archive_of(cell.hosts[0]) / "witness")
             await gather(*map(cell.start, down))
             await learn_fates(backend, staked or rooms, 45)
-            lose_keys(nemesis, before=now())
+            lose_keys(nemesis, floors, before=now())
             backend.may_end.set()
             going_on = [room.name for room in rooms[4:] if not room.has_stopped]
             expect("Q115", not going_on or nemesis.is_control, f"{going_on} went on from the backups")

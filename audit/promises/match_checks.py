@@ -4,6 +4,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from itertools import accumulate
 from math import inf
+from typing import Any
 
 REASONS = "requested", "finished", "abandoned"
 
@@ -93,6 +94,7 @@ class Match:
             self.expect("Q6", code != 404, lambda: describe(call))
             if op in ("replay", "result") and code == 409:
                 self.expect("Q9", call["t"] < self.ended_by, lambda: f"after the end, {describe(call)}")
+                self.expect("Q9", not self.was_held_during(call), lambda: f"in a hold, {describe(call)}")
             elif op in ("clash", "create"):
                 self.expect("Q4", code == (409 if op == "clash" else 201), lambda: describe(call))
             elif code != 404:
@@ -100,6 +102,13 @@ class Match:
                 raced = op in ("reissue", "remove") and len(self.tries(op)) > 1
                 is_due = too_late or raced or self.was_overtaken(call)
                 self.expect("Q12", code == 200 or code == 409 and is_due, lambda: describe(call))
+
+    def was_held_during(self, call: dict[str, Any]) -> bool:
+        """Whether it was held at one turn both before and after the call. Between two holds it would have played."""
+        held = [it for it in self.calls if it.get("status", {}).get("held")]
+        rooms = [(it, it["status"]["room"]) for it in held if it["status"]["room"]["phase"] == "playing"]
+        before = {room["turns"] for it, room in rooms if it["until"] < call["t"]}
+        return any(it["t"] > call["until"] and room["turns"] in before for it, room in rooms)
 
     def was_overtaken(self, call):
         """Whether a pause or a resume was refused for the opposite order, which may have taken effect meanwhile."""
