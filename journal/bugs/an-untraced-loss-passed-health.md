@@ -1,6 +1,6 @@
 # `health` passed while searches waited for an order, and that order could come too early
 
-**State:** fixed, but for `health` in a cell of three zones. **Found by:** a review of the known issues, and an independent test of the operator's tools.
+**State:** fixed, but for `health` in a cell of three zones, which is `zones-hide-an-untraced-loss`. **Found by:** a review of the known issues, and an independent test of the operator's tools.
 
 ## How it showed
 
@@ -14,7 +14,7 @@ Given just after a seal, that command succeeded, and the doubt was back two seco
 ## Fix
 
 `ironfield admin health` fails with `GroupsUntraced`. It does not in a cell of three zones, where a zone may return on blank disks with no command and leaves the same record.
-The API's `problems` still say only whether a host can go, so this is in `untraced_loss`.
+The API's `problems` still say only whether a host can go, so this is in `untraced_loss`. `health --all` at first still passed: `GET /v1/cells` now lists it among the problems.
 
 The order waits for up to 8 s until no answering host doubts its disk and all have the same record. Otherwise nothing changes.
 

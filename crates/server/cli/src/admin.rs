@@ -169,7 +169,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     }
     // A zone may return on blank disks with no command, and what is left in doubt then looks the same.
     if cluster.untraced_loss && !has_zones(&cluster) {
-        let problem = ProblemName::GroupsUntraced.says(UNTRACED_LOSS);
+        let problem = ProblemName::GroupsUntraced.says(Problem::UNTRACED_LOSS);
         problem.add_to(&mut cluster.problems, &mut cluster.problem_names);
     }
     if args.json {
@@ -180,9 +180,6 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let is_unwell = matches!(args.command, Command::Health { .. }) && !cluster.problems.is_empty();
     Ok(ExitCode::from(u8::from(is_unwell)))
 }
-
-const UNTRACED_LOSS: &str = "A group may be gone without a trace, so searches name this cell as incomplete. \
-    Once no lost disk will come back, run `ironfield admin accept-damage --untraced`.";
 
 fn has_zones(cluster: &Cluster) -> bool {
     !zones::survivable(cluster.nodes.iter().map(|node| &node.info)).is_empty()
@@ -289,7 +286,7 @@ fn print(cluster: &Cluster) {
     }
     let has_zones = has_zones(cluster);
     if cluster.untraced_loss && has_zones {
-        println!("\n{UNTRACED_LOSS}");
+        println!("\n{}", Problem::UNTRACED_LOSS);
     }
     match problems.is_empty() {
         true if has_zones => {

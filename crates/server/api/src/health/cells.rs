@@ -1,6 +1,6 @@
 //! The health and room of every cell, in one answer.
 
-use super::{Evidence, ProblemName, texts_and_names};
+use super::{Evidence, Problem, ProblemName, texts_and_names, zones};
 use crate::http::Resource;
 use crate::rpc::Rpc;
 use crate::{Node, Result};
@@ -64,8 +64,13 @@ impl Rpc for Summarize {
                     "Node {id} has the `region` {own:?}, but the cell is in {cells:?}."
                 )))
             });
+        // A zone may return on blank disks with no command, and what is left in doubt then looks the same.
+        let is_untraced = evidence.cores().any(|(_, core)| core.untraced != 0)
+            && zones::survivable(&evidence).is_empty();
+        let untraced =
+            is_untraced.then(|| ProblemName::GroupsUntraced.says(Problem::UNTRACED_LOSS));
         let (problems, problem_names) =
-            texts_and_names(evidence.problems().into_iter().chain(misplaced));
+            texts_and_names(evidence.problems().into_iter().chain(misplaced).chain(untraced));
         let hosts = node.own_hosts().len();
         Ok(CellSummary {
             reachable: true,

@@ -40,6 +40,10 @@ pub struct Problem {
 }
 
 impl Problem {
+    /// The text of `GroupsUntraced`.
+    pub const UNTRACED_LOSS: &str = "A group may be gone without a trace, so searches name this cell as incomplete. \
+        Once no lost disk will come back, run `ironfield admin accept-damage --untraced`.";
+
     /// Adds it to an answer's `problems` and `problem_names`. If an older host left the first
     /// problems without names, this one gets none either, or it would be taken for another's.
     pub fn add_to(self, texts: &mut Vec<String>, names: &mut Vec<String>) {
