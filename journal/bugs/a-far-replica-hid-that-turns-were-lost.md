@@ -1,6 +1,6 @@
 # A far replica hid that turns were lost
 
-**State:** open, as `far-replica-hides-lost-turns`. **Found by:** the simulator's seed 9031390.
+**State:** fixed. It was `far-replica-hides-lost-turns`. **Found by:** the simulator's seed 9031390.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ The replica first finishes any round of asking for the segment, and then asks ea
 
 ## Fix
 
-None has been tried. To answer from an earlier round would call turns lost whose file has since been put back. The holders could be asked together, or the edge told to wait.
+While a request waits, the holders are asked together. To answer from an earlier round would call turns lost whose file has since been put back.
 
 ## Test
 
-`a_joiner_is_told_of_lost_turns_in_time_though_the_replicas_are_far_apart`, which is expected to fail. It first passes without the trigger.
+`a_joiner_is_told_of_lost_turns_in_time_though_the_replicas_are_far_apart`, which failed without the fix.
+
+## Cost
+
+Several holders may send their copies at once. The answer takes up to two round trips, so the edge still gives up first if each takes over 2.2 s.

@@ -21,4 +21,4 @@ A drained or given-up host keeps its sealed replica while any running host has s
 
 ## Cost
 
-`decommission` waits for that other host. A last replica whose disk is damaged after that still says that the turns are lost, though the archive may have the replay.
+`decommission` waits for that other host. A last replica whose disk is damaged after that [leaves the match to the archive](a-sealed-replica-called-archived-turns-lost.md).

@@ -72,7 +72,7 @@ impl SealedHoldings {
         }
     }
 
-    fn is_archived(&self, group: GroupId, prefix: Prefix) -> bool {
+    pub fn is_archived(&self, group: GroupId, prefix: Prefix) -> bool {
         self.archived.get(&group).is_some_and(|all| all.iter().any(|it| it.covers(prefix)))
     }
 

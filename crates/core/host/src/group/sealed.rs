@@ -120,6 +120,15 @@ impl Sealed {
         !self.unarchived.is_empty() || self.seeks_turns()
     }
 
+    /// Whether no running host can read some turns of this match, and the archive is known to have them.
+    pub fn leaves_to_archive(&self, room: MatchId, cx: &Context) -> bool {
+        let has_archived_it =
+            !self.unarchived.contains_key(&room) && !self.without_turns.contains(&room);
+        let holdings = &cx.cell.register.sealed_holdings;
+        cx.segments.loss(room).is_some()
+            && (has_archived_it || holdings.is_archived(self.id, self.prefix(cx)))
+    }
+
     pub fn on_archived(&mut self, room: MatchId, cx: &mut Context) {
         cx.stats.matches_archived += u64::from(self.unarchived.remove(&room).is_some());
     }

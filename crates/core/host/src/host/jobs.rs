@@ -31,7 +31,7 @@ impl Host {
                 }
             }
             Done::SegmentInstalled { id, ok } => {
-                cx.segments.on_installed(id, ok);
+                cx.segments.on_installed(id, ok, &mut cx.out);
                 cx.stats.segments_repaired += u64::from(ok);
                 self.replicas.wake(id.group);
             }
@@ -107,6 +107,7 @@ impl Host {
         }
         match (purpose, blocks) {
             (Purpose::Page { room, number }, blocks) => {
+                self.close_feeds_left_to_archive(room);
                 let block = blocks.ok().and_then(|mut read| read.pop());
                 let state = self.replicas.get(room.group()).and_then(Replica::state);
                 let turns = state.and_then(|it| Some(it.turns(it.find(room).ok()?.1)));

@@ -190,6 +190,7 @@ impl Host {
         }
         let refusal = self.refuse_for_sealed(room.group(), Some(room));
         let sealed = self.replicas.get(room.group()).and_then(Replica::sealed);
+        let sealed = sealed.filter(|it| !it.leaves_to_archive(room, &self.cx));
         // A client is told only once how many turns were kept.
         let state = sealed.filter(|it| !it.must_defer(&self.cx)).map(|it| &it.state);
         let why = match (state.filter(|state| state.find(room).is_ok()), refusal) {
@@ -201,6 +202,18 @@ impl Host {
             _ => FeedCloseReason::NotLeader { hint: None },
         };
         self.cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why });
+    }
+
+    /// Stops serving a sealed match whose turns only the archive has, so that nobody is told that they are lost.
+    pub(super) fn close_feeds_left_to_archive(&mut self, room: MatchId) {
+        let cx = &mut self.cx;
+        let sealed = self.replicas.get(room.group()).and_then(Replica::sealed);
+        let sealed = sealed.filter(|it| it.leaves_to_archive(room, cx));
+        let Some((slot, _)) = sealed.and_then(|it| it.state.find(room).ok()) else { return };
+        let feeds = cx.feeds.rooms.extract_if(|_, it| *it == (room.group(), slot));
+        for (Feed { edge, id: feed }, _) in feeds {
+            cx.out.edge(edge, &ToEdge::Closed { feed, why: FeedCloseReason::NoSuchMatch });
+        }
     }
 
     /// Takes a message about a feed that is not open. A sealed replica may have refused it, and want its claim.

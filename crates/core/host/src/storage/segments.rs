@@ -74,6 +74,10 @@ struct Missing {
     rounds: u64,
     /// How many must have ended before the latest refusal can be given.
     rounds_wanted: u64,
+    /// The holders that were asked together and have yet to answer, each with its deadline.
+    asked_together: BTreeMap<NodeId, Time>,
+    /// Their copies that came while another was being installed.
+    copies: Vec<Vec<u8>>,
 }
 
 impl Missing {
@@ -497,13 +501,23 @@ impl Segments {
                 break;
             }
             let is_early = missing.retry_at.is_some_and(|at| now < at);
-            if self.fetches.contains_key(&id) || is_early && missing.rounds >= missing.rounds_wanted
-            {
+            missing
+                .asked_together
+                .retain(|&host, until| now < *until && !cell.is_silent(now, host));
+            let is_asking = self.fetches.contains_key(&id) || !missing.asked_together.is_empty();
+            if is_asking || is_early && missing.rounds >= missing.rounds_wanted {
                 continue;
             }
             missing.untried.retain(|&host| host != cell.me && cell.may_be_alive(now, host));
-            // Followers come last in `holders`, and have more time to spare than the leader.
-            if let Some(from) = missing.untried.pop() {
+            if missing.rounds < missing.rounds_wanted && !missing.untried.is_empty() {
+                // A client waits for this round, and its edge has no time for a round trip to each holder.
+                for from in missing.untried.drain(..) {
+                    out.peer(from, &PeerMessage::WantSegment { id, term: term_of(id.group) });
+                    missing.asked_together.insert(from, now + missing.timeout);
+                }
+                missing.has_asked = true;
+            } else if let Some(from) = missing.untried.pop() {
+                // Followers come last in `holders`, and have more time to spare than the leader.
                 out.peer(from, &PeerMessage::WantSegment { id, term: term_of(id.group) });
                 self.fetches.insert(id, Fetch::Asked { from, until: now + missing.timeout });
                 missing.has_asked = true;
@@ -586,6 +600,7 @@ impl Segments {
     /// Notes that the peer `from` cannot send this segment.
     pub fn on_lacking(&mut self, id: SegmentId, from: NodeId, lack: Lack) {
         let Some(missing) = self.missing.get_mut(&id) else { return };
+        missing.asked_together.remove(&from);
         match lack {
             Lack::Obsolete => missing.may_have.clear(),
             Lack::Missing => {
@@ -607,24 +622,35 @@ impl Segments {
             missing.has_pieces = true;
             self.damaged.insert(id);
         }
-        self.on_received(id, file, out);
+        self.on_received(id, from, file, out);
         self.on_lacking(id, from, Lack::Missing);
     }
 
     /// Has a peer's copy of a missing segment installed.
-    pub fn on_received(&mut self, id: SegmentId, file: &[u8], out: &mut Outbox) {
-        let is_installing = matches!(self.fetches.get(&id), Some(Fetch::Installing));
-        if is_installing || !self.missing.contains_key(&id) {
-            return;
+    pub fn on_received(&mut self, id: SegmentId, from: NodeId, file: &[u8], out: &mut Outbox) {
+        let Some(missing) = self.missing.get_mut(&id) else { return };
+        let is_awaited = missing.asked_together.remove(&from).is_some();
+        if !matches!(self.fetches.get(&id), Some(Fetch::Installing)) {
+            self.install(id, file.to_vec(), out);
+        } else if is_awaited {
+            missing.copies.push(file.to_vec());
         }
-        self.fetches.insert(id, Fetch::Installing);
-        self.begin_store(id);
-        out.job(Job::InstallSegment { id, file: file.to_vec() });
     }
 
-    pub fn on_installed(&mut self, id: SegmentId, ok: bool) {
-        if self.finish_store(id) && self.fetches.remove(&id).is_some() && ok {
+    fn install(&mut self, id: SegmentId, file: Vec<u8>, out: &mut Outbox) {
+        self.fetches.insert(id, Fetch::Installing);
+        self.begin_store(id);
+        out.job(Job::InstallSegment { id, file });
+    }
+
+    pub fn on_installed(&mut self, id: SegmentId, ok: bool, out: &mut Outbox) {
+        if !self.finish_store(id) || self.fetches.remove(&id).is_none() {
+            return;
+        }
+        if ok {
             self.on_stored(id);
+        } else if let Some(file) = self.missing.get_mut(&id).and_then(|it| it.copies.pop()) {
+            self.install(id, file, out);
         }
     }
 }

@@ -279,9 +279,8 @@ fn a_match_that_has_lost_its_end_and_a_segment_is_released_once_its_group_is_sea
     assert_eq!(hosts.map(|host| cell.stats(host).segments_missing), [0; 3]);
 }
 
-/// The known issue `far-replica-hides-lost-turns`. An edge sends a client away that has waited for 4.5 s.
+/// An edge sends a client away that has waited for 4.5 s.
 #[test]
-#[should_panic(expected = "the edge gives up first")]
 fn a_joiner_is_told_of_lost_turns_in_time_though_the_replicas_are_far_apart() {
     let is_told_in_time = |one_way_ms| {
         let (mut cell, id, hosts) = match_with_a_lost_segment();

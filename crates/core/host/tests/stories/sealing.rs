@@ -379,6 +379,33 @@ fn a_sealed_replica_fetches_a_segment_from_another_and_gives_up_only_one_that_is
 }
 
 #[test]
+fn the_last_sealed_replica_calls_no_turns_lost_that_the_archive_has() {
+    for restarts in [false, true] {
+        let mut cell = Cell::new(3);
+        let (id, hosts @ [_, _, c]) = cell.play();
+        cell.run_ms(10_000);
+        hosts[..2].iter().for_each(|&host| add_host(&mut cell, host));
+        cell.start(c);
+        cell.run_ms(5000);
+        seal(&mut cell, &[c], id);
+        assert_eq!(cell.replays, [id].into());
+        cell.disks.get_mut(&c).unwrap().segments.clear();
+        if restarts {
+            cell.restart(c);
+            cell.run_ms(30_000);
+        }
+        let urgency = Urgency::Spectator;
+        for feed in (1000..1030).map(FeedId) {
+            cell.tell(c, &ToHost::Open { feed, match_id: id, from: None, urgency });
+            cell.tell(c, &ToHost::Fetch { feed: FeedId(1000), from: 0, urgency });
+            cell.run_ms(1000);
+        }
+        assert_eq!(cell.lost_pages, [0; 0]);
+        assert!([1000, 1029].iter().all(|&it| cell.closed.contains(&FeedId(it))));
+    }
+}
+
+#[test]
 fn a_seal_gives_up_no_segment_for_read_errors_that_pass() {
     let mut cell = Cell::new(3);
     let (id, hosts @ [_, _, c]) = cell.play();
