@@ -166,6 +166,27 @@ test("a removed seat shows no pass or lag, and an ended match explains its resul
   assert.equal(file.suggestedFilename(), `${id}.replay`);
 });
 
+for (const order of ["Remove", "Reissue"]) {
+  test(`${order} spares a player who took the seat while the official was being asked`, async (t) => {
+    const { api, page, create, open } = await start(t);
+    const { id } = await create({ players: ["ann", "bob"] });
+    await open(`/matches/${id}`);
+    await page.evaluate("void (alert = (text) => (document.body.dataset.alert = text))");
+    const path = `**/seats/1/${order.toLowerCase()}`;
+    await page.route(path, async (route) => {
+      await api.json(`/v1/matches/${id}/seats/1/reissue`, { player: "dan" });
+      await route.continue();
+    });
+    const button = page.getByRole("row", { name: "bob" }).getByRole("button", { name: order });
+    const [answer] = await Promise.all([page.waitForResponse(path), button.click()]);
+    assert.equal(answer.status(), 409);
+    await page.locator("body[data-alert]").waitFor();
+    type Seats = { result: { seats: { player: string; removed: boolean }[] } };
+    const { player, removed } = (await api.json<Seats>(`/v1/matches/${id}`)).result.seats[1]!;
+    assert.deepEqual({ player, removed }, { player: "dan", removed: false });
+  });
+}
+
 test("on a phone every control is on the screen, and a swipe over the field scrolls", async (t) => {
   const { link } = await startDev(t);
   const page = await openPage(t, link);

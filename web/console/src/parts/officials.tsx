@@ -37,9 +37,11 @@ export function Players({ match }: { match: MatchStatus }) {
   if (!result) return null;
   const isOver = room.end_reason !== null;
   const hasOrders = mayManage && !isOver && !match.cut_off;
+  // The seat may change hands while the official is being asked.
+  const seen = (seat: number) => ({ pass_generation: result.seats[seat]?.pass_generation });
   const remove = async (seat: number) => {
     if (!confirm(`Remove seat ${seat} from ${matchName(match)} for good?`)) return;
-    await post(`/v1/matches/${id}/seats/${seat}/remove`);
+    await post(`/v1/matches/${id}/seats/${seat}/remove`, seen(seat));
   };
   const issue = async (seat: number, order: "reissue" | "assign") => {
     const question =
@@ -49,10 +51,10 @@ export function Players({ match }: { match: MatchStatus }) {
     const player = prompt(question, (order === "reissue" && result.seats[seat]?.player) || "");
     if (player === null) return;
     const path = `/v1/matches/${id}/seats/${seat}/${order}`;
-    const { status, pass } = await post<{ status: MatchStatus; pass: Pass }>(
-      path,
-      player ? { player } : {},
-    );
+    const { status, pass } = await post<{ status: MatchStatus; pass: Pass }>(path, {
+      ...(player ? { player } : {}),
+      ...(order === "reissue" ? seen(seat) : {}),
+    });
     keepPasses(status, [pass]);
   };
   const agreement = isSuspended(match) ? null : result.agreement;
