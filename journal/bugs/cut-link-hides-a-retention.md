@@ -1,6 +1,6 @@
 # With one link cut, a host deletes replays by a retention that was lifted
 
-**State:** open, and no fix has been tried. **Found by:** an independent test of the archive (XR3).
+**State:** fixed. **Found by:** an independent test of the archive (XR3).
 
 ## How it showed
 
@@ -11,19 +11,19 @@ without the cut. It is what [an earlier fix](a-cut-off-host-swept-by-an-old-rete
 
 ## Cause
 
-`confirm_retention`, in `crates/server/archive/src/identity/retention.rs`, takes from each answer only that host's own
-retention, and goes by a stale one for a silent host. Host 2's answer gives host 1 a majority.
+`confirm_retention`, in `crates/server/archive/src/identity/retention.rs`, took from each answer only that host's own
+retention, and went by a stale one for a silent host. Host 2's answer gave host 1 a majority.
 
 ## Fix
 
-It is proposed that the answer also carry the longest retention that its host knows of, or only of those that it has
-heard lately, so that a shortening still spreads. A host that nobody hears cannot be helped.
+Each answer also carries what its host knows of every host's retention. For a host that does not answer itself, the
+longest word counts. Its own answer replaces that, so a shortening still spreads. A host that nobody hears cannot be helped.
 
 ## Test
 
-`a_host_expires_nothing_once_another_beyond_a_cut_link_keeps_replays_for_ever` is expected to fail. It uses folders, and
-shows that one host goes on sweeping while another has stopped.
+`a_host_expires_nothing_once_another_beyond_a_cut_link_keeps_replays_for_ever`.
 
 ## Cost
 
-None.
+A field in `archive-locate`, which needs format 3 at both ends. If a host shortens its retention and falls silent before
+all have heard of that, the longer one holds until it is back.

@@ -37,6 +37,7 @@ use failures::Failures;
 use futures_util::future::join_all;
 use ironfield_protocol::NodeId;
 use restores::Restore;
+use retention::Retentions;
 use roster::History;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -116,8 +117,7 @@ struct State {
     saved: Option<Saved>,
     /// The roster, with what has yet to be saved.
     roster: Roster,
-    /// How long each host would keep replays, when it last answered.
-    retentions: BTreeMap<NodeId, Option<Duration>>,
+    retentions: Retentions,
     problem: Option<String>,
     failures: Failures,
     /// Whether this process has looked in the archive for an earlier founding of its cell.
@@ -165,6 +165,7 @@ impl Identity {
             record,
             right_at,
             retention,
+            retentions: Retentions::default(),
             feed_expired_before: saved.as_ref().map_or(0, |it| it.feed_expired_before),
             sees_token: false,
             episode: crate::random(),
@@ -195,7 +196,7 @@ impl Identity {
             own,
             saved,
             roster,
-            retentions: BTreeMap::new(),
+            retentions: Retentions::default(),
             problem,
             failures: Failures::default(),
             is_earlier_copy: false,
@@ -312,7 +313,8 @@ impl Archive {
         let sees_token = self.store.has_token(token).await;
         let state = self.identity.state();
         let (comparers, checkers) = (state.comparers.clone(), state.checkers());
-        Whereabouts { sees_token, comparers, checkers, ..state.own.clone() }
+        let retentions = state.retentions.clone();
+        Whereabouts { sees_token, comparers, checkers, retentions, ..state.own.clone() }
     }
 
     async fn look_at_store(&self) {
@@ -468,7 +470,7 @@ impl Archive {
             state.own.checkers = state.checkers();
             self.review_covers(&mut state, &members, &hosts, &doubted);
             hosts.insert(cell.me(), state.own.clone());
-            state.retentions.extend(hosts.iter().map(|(&host, it)| (host, it.retention)));
+            state.retentions.hear(&hosts);
             let all: Vec<_> = hosts.values().collect();
             let (record, mut verdict) = judge(&state.own, &all, &self.setting(cell, &state));
             if verdict == Verdict::Right && !state.has_checked_founding {
@@ -586,7 +588,7 @@ impl Archive {
         let hosts = cell.keepers().into_iter().filter(|keeper| !keeper.is_leaving);
         let hosts = Vec::from_iter(hosts.map(|keeper| keeper.id));
         let is_unheard =
-            |host: &NodeId| cell.has_joined(*host) && !state.retentions.contains_key(host);
+            |host: &NodeId| cell.has_joined(*host) && !state.retentions.has_heard(*host);
         Setting {
             cluster: &self.identity.home.cluster,
             is_founded: cell.has_joined(cell.me()),

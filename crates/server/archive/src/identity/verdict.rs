@@ -3,6 +3,7 @@
 use super::Comparers;
 use super::exposure::Checkers;
 use super::restores::Restore;
+use super::retention::Retentions;
 use super::roster::{History, Roster};
 use crate::store::{FOLDERS, FOREIGN_FOLDER};
 use crate::{COPIES_NEEDED, Lookup};
@@ -31,6 +32,9 @@ pub struct Whereabouts {
     /// The record's count of moves when this host last found its own store right, by its present endpoint.
     pub(super) right_at: Option<u64>,
     pub(super) retention: Option<Duration>,
+    /// What it knows of each host's, since the asker may not reach them all.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub(super) retentions: Retentions,
     /// Batches of the feed that are older than this have expired, by some host's reckoning.
     pub(super) feed_expired_before: u64,
     /// Whether its bucket has the asker's token.
@@ -233,6 +237,7 @@ mod tests {
             record,
             right_at: Some(0),
             retention: None,
+            retentions: Retentions::default(),
             feed_expired_before: 0,
             sees_token: false,
             episode: 0,

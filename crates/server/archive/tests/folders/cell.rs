@@ -28,6 +28,8 @@ pub struct Cell {
     pub restarted: [OnceLock<Box<Archive>>; 3],
     /// Two hosts that cannot reach each other.
     pub cut_link: Mutex<BTreeSet<usize>>,
+    /// Who has asked whom for its whereabouts.
+    pub inquiries: Mutex<Vec<(usize, usize)>>,
     pub silent: Mutex<BTreeSet<usize>>,
     /// The hosts on one side of a partition.
     pub apart: Mutex<BTreeSet<usize>>,
@@ -129,12 +131,13 @@ impl Cell {
     /// Its hosts answer calls, and do no work of their own.
     pub fn idle(root: &Path, archives: [Archive; 3]) -> Cell {
         let (silent, apart, off, drops_probes, refuses_comparisons, vouchings) = Default::default();
-        let (root, (restarted, cut_link)) = (root.into(), Default::default());
+        let (root, (restarted, cut_link, inquiries)) = (root.into(), Default::default());
         Cell {
             root,
             archives,
             restarted,
             cut_link,
+            inquiries,
             silent,
             apart,
             off,
@@ -298,6 +301,7 @@ impl ironfield_server_archive::Cell for Host<'_> {
     }
 
     async fn whereabouts(&self, host: NodeId, inquiry: Inquiry) -> Result<Whereabouts> {
+        self.cell.inquiries.lock().unwrap().push((self.index, host.0 as usize));
         Ok(self.reach(host)?.whereabouts(inquiry).await)
     }
 

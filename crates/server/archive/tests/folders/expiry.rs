@@ -33,19 +33,9 @@ async fn a_host_that_is_cut_off_expires_nothing_until_it_hears_the_others_again(
 }
 
 #[tokio::test]
-#[should_panic(expected = "it deletes by a retention that was lifted")]
 async fn a_host_expires_nothing_once_another_beyond_a_cut_link_keeps_replays_for_ever() {
     let root = tempfile::tempdir().unwrap();
     Cell::run(root.path(), async |_| {}).await;
-    let sweep_thrice = async || {
-        for _ in 0..3 {
-            let stray = leave_stray(root.path(), 0);
-            let sweep = until("host 0 has swept", async || !stray.exists());
-            // The limit is reached only if host 0 stops deleting.
-            tokio::time::timeout(Duration::from_secs(39), sweep).await.ok()?;
-        }
-        Some(())
-    };
     let archives = open_archives_that_keep(root.path(), Duration::from_secs(1));
     let cell = Cell::idle(root.path(), archives);
     let run = async |index| {
@@ -53,22 +43,37 @@ async fn a_host_expires_nothing_once_another_beyond_a_cut_link_keeps_replays_for
         check_disk(host.archive(), &[0, 1, 2], false);
         Box::pin(host.archive().run(&host)).await
     };
+    let sweep = async {
+        let stray = leave_stray(root.path(), 0);
+        until("host 0 has swept", async || !stray.exists()).await;
+    };
+    let ten_inquiries = async |from, to| {
+        cell.inquiries.lock().unwrap().clear();
+        let count =
+            || cell.inquiries.lock().unwrap().iter().filter(|it| **it == (from, to)).count();
+        until("it has asked", async || count() >= 10).await;
+    };
     let after_the_restart = async {
-        // Meanwhile host 1 hears of it, and any sweep that it had begun ends.
-        sweep_thrice().await?;
-        let kept = leave_stray(root.path(), 1);
-        sweep_thrice().await?;
-        assert!(kept.exists(), "host 1 has not heard of the change");
-        Some(())
+        // Each sweep begins with an inquiry. So host 1 hears of the change, and then any earlier sweep ends.
+        ten_inquiries(1, 2).await;
+        ten_inquiries(0, 1).await;
+        let kept = [0, 1].map(|index| leave_stray(root.path(), index));
+        for stray in &kept {
+            std::fs::File::open(stray).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        }
+        ten_inquiries(0, 1).await;
+        ten_inquiries(0, 1).await;
+        assert!(kept[1].exists(), "host 1 has not heard of the change");
+        assert!(kept[0].exists(), "it deletes by a retention that was lifted");
     };
     let story = async {
-        tokio::select! { swept = sweep_thrice() => swept.unwrap(), _ = run(2) => unreachable!() }
+        tokio::select! { () = sweep => {}, _ = run(2) => unreachable!() }
         cell.cut_link.lock().unwrap().extend([0, 2]);
         cell.restarted[2].get_or_init(|| open_archive(root.path(), 2, 0).into());
-        tokio::select! { swept = after_the_restart => swept.is_some(), _ = run(2) => unreachable!() }
+        tokio::select! { () = after_the_restart => {}, _ = run(2) => unreachable!() }
     };
     tokio::select! {
-        has_swept = story => assert!(!has_swept, "it deletes by a retention that was lifted"),
+        () = story => {}
         _ = run(0) => unreachable!(),
         _ = run(1) => unreachable!(),
     }
