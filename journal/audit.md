@@ -2040,3 +2040,6 @@ Two scenarios failed first, since they had fallen behind the product:
 
 - `given-up` wanted a 404 for a match that a sealed group has no trace of. The API now documents a 409, which is allowed for the same matches, and from the same moment.
 - `backups` needs backups that nothing exposes, and the bucket's [records](witness.md) now stop its groups. It deletes those records with the restore, and keeps every check.
+
+`fleet` still has 75 s between its deaths with folders. With 20 s, both removals wait (Q129), since folders are copied again only after a minute. We tried copying them after `replace_after_s`.
+Both hosts were then removed in 15 s, but their successors on empty disks waited for `accept-archive` (Q1). That was not traced, so the change was left out.

@@ -609,3 +609,6 @@ The commit is f3cbd676 unless another is named. `--all` had 53 modes until 775c9
 | 9090978 (775c9833) | A match played on after unnoticed backups, and was then sealed on a backup of the history that it had lost. | `backup-passes-for-power-cut`. |
 | 9091950 (775c9833) | A replica that was sealed, apparently on an old backup, let a revoked pass read. | `backup-revives-a-pass`, as are the seeds that this table leaves out. |
 | 9103513 (775c9833) | After an outage at the founding, the key group waited for a dead host that was no member. Apparently too few voters had saved a log. | `reboot-beside-dead-host`. |
+| 10003739 of `plain,gentle,commands` (9a2c5a3b) | The only running host accepted a loss, and had missed an earlier `give-up --undo`. | [The undo won](bugs/an-earlier-undo-outranks-an-accepted-loss.md). |
+| 10009130 of `churn,backups` (9a2c5a3b) | Three seats returned and confirmed nothing. Apparently they were far behind, and a fourth stayed away. | `snapshots-confirm-nothing`. |
+| 10018809 of `plain,losses,forget` (9a2c5a3b) | A segment's only sound copy was on a host that was off, and whose loss had been accepted. A spectator was told that it is lost. | The check is wrong, and unchanged: it counts that host's disk. |

@@ -215,3 +215,29 @@ fn a_late_copy_of_an_order_does_not_undo_a_later_one() {
         }
     }
 }
+
+/// The known issue `undo-outranks-a-later-loss`. Both orders get the same version, and a tie never accepts a loss.
+#[test]
+#[should_panic(expected = "the earlier order has undone the later")]
+fn a_loss_that_a_lone_host_accepts_outranks_an_earlier_undo_that_it_has_missed() {
+    let stays_given_up = |has_missed_it: bool| {
+        let (mut cell, others, lone, host) =
+            (Cell::new(4), [1, 2].map(NodeId), NodeId(3), NodeId(4));
+        cell.stop(host);
+        if has_missed_it {
+            cell.stop(lone);
+        }
+        let undo = as_of_now(&mut cell, host, Call::GiveUp { host, given_up: false });
+        assert!(matches!(cell.call(others[0], undo), Err(Refusal::NoEffect(_))));
+        cell.run_ms(1000);
+        others.into_iter().for_each(|it| cell.stop(it));
+        cell.restart(lone);
+        cell.run_ms(3000);
+        cell.call(lone, Call::AcceptLoss(host)).unwrap();
+        others.into_iter().for_each(|it| cell.restart(it));
+        cell.run_ms(3000);
+        cell.call(lone, Call::GiveUp { host, given_up: false }).is_ok()
+    };
+    assert!(stays_given_up(false));
+    assert!(stays_given_up(true), "the earlier order has undone the later");
+}
