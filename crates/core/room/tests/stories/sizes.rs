@@ -268,6 +268,22 @@ fn short_flags_hold_up_no_other() {
     assert!(table.flagged().contains(&1));
 }
 
+/// The known issue `liars-fill-a-match`, in a match that has room for 256 KiB more.
+#[test]
+#[should_panic(expected = "liars have ended the match")]
+fn liars_do_not_end_a_match_by_filling_it_with_short_flags() {
+    let plays_on = |play: fn(&mut Table)| {
+        let mut table = with_spent_liars();
+        play(&mut table);
+        let bytes = table.turns.iter().map(|turn| turn.len() as u64).sum();
+        table.sequencer.limit_size(bytes, 256 << 10);
+        table.run(2);
+        table.room.phase() == Phase::Playing
+    };
+    assert!(plays_on(|table| table.run(600)));
+    assert!(plays_on(|table| keep_lying(table, 600)), "liars have ended the match");
+}
+
 /// Whether a spent liar's next divergence is flagged, once it has been in step for this many turns.
 fn is_flagged_after(turns: u32) -> bool {
     let mut table = with_spent_liars();
