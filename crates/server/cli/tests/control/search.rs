@@ -143,6 +143,23 @@ fn a_search_is_incomplete_while_a_group_may_be_gone_without_a_trace() {
     until("all is well", || lab.run(1, "admin health").status.success().then_some(()));
 }
 
+/// The known issue `zones-hide-an-untraced-loss`.
+#[test]
+#[should_panic(expected = "it is no problem")]
+fn health_fails_once_disks_of_different_zones_have_forgotten_together() {
+    let flags = ["a", "b", "c"].map(|zone| format!("{HASTY} --zone={zone}"));
+    let mut lab = Lab::new(false).with_hosts(flags.each_ref().map(String::as_str));
+    lab.api(1).create_running("lost");
+    (1..=3).for_each(|host| lab.kill(host));
+    (1..=3).for_each(|host| fs::remove_dir_all(lab.path(&format!("data-{host}"))).unwrap());
+    (1..=3).for_each(|host| lab.start(host));
+    lab.await_members(1, 3);
+    let health = until("the loss is recorded", || {
+        Some(text(&lab.run(1, "admin health"))).filter(|it| it.contains("accept-damage --untraced"))
+    });
+    assert!(health.contains("GroupsUntraced"), "it is no problem");
+}
+
 #[test]
 fn a_player_is_found_whose_id_begins_with_a_spacing_accent() {
     let lab = Lab::new(false).with_cell("");
