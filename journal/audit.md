@@ -2043,3 +2043,4 @@ Two scenarios failed first, since they had fallen behind the product:
 
 `fleet` still has 75 s between its deaths with folders. With 20 s, both removals wait (Q129), since folders are copied again only after a minute. We tried copying them after `replace_after_s`.
 Both hosts were then removed in 15 s, but their successors on empty disks waited for `accept-archive` (Q1). That was not traced, so the change was left out.
+One run of the unchanged build and scenario kept Q1 and Q129. It broke Q130 with a refused connection, apparently by asking the gateway that it had killed.
