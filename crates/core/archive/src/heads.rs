@@ -2,7 +2,7 @@
 //!
 //! A match is released only once a host outside its writer's zone or machine has heard of its batch. A host that
 //! starts has forgotten what it heard, and makes up for that with one look at the whole feed. So a reader whom all
-//! but one zone or machine answer knows of every batch that matters. Any other has to list. No reader is given a batch
+//! but one host answer knows of every batch that matters. Any other has to list. No reader is given a batch
 //! before two zones or machines have heard of it.
 
 use crate::copies::has_spare_zone;
@@ -99,6 +99,13 @@ pub fn hearers(keepers: &[Keeper], writer: NodeId) -> BTreeSet<NodeId> {
     keepers.iter().filter(|it| !it.is_leaving && Some(domain(it)) != own).map(|it| it.id).collect()
 }
 
+/// The hosts whose word spares a reader a listing while `host` is silent, so that `host` must give out no batch before
+/// one of them has heard of it. There are none on two machines, where one dead host would keep results from readers.
+pub fn proxies(keepers: &[Keeper], host: NodeId) -> BTreeSet<NodeId> {
+    let machines = BTreeSet::from_iter(keepers.iter().map(|it| &it.machine));
+    if machines.len() > 2 { hearers(keepers, host) } else { BTreeSet::new() }
+}
+
 /// Which streams' heads a reader can rely on.
 #[derive(Debug, PartialEq)]
 pub enum Reliable {
@@ -133,10 +140,11 @@ impl FinishedStreams {
             self.0 = before.0.keys().copied().filter(|it| !written.contains(it)).collect();
         }
         let is_spoken_for = |&host: &NodeId| {
-            let hearers = hearers(&keepers, host);
-            !hearers.is_empty() && hearers.iter().all(is_heard)
+            let proxies = proxies(&keepers, host);
+            !proxies.is_empty() && proxies.iter().all(is_heard)
         };
-        match unheard.iter().all(is_spoken_for) {
+        // Two silent hosts may be each other's proxies by now, if one was restarted in another zone or machine.
+        match unheard.len() <= 1 && unheard.iter().all(is_spoken_for) {
             true => Reliable::All,
             false => Reliable::Only(&self.0 | &written),
         }

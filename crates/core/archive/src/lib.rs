@@ -31,7 +31,9 @@ pub use attachment::Attachment;
 pub use copies::{COPIES_NEEDED, COPIES_WANTED, Keeper, Storage, with_failure_domains};
 pub use covers::Covers;
 pub use feed::Batch;
-pub use heads::{FinishedStreams, Head, Heads, HeadsReport, Reliable, Stream, Unread, hearers};
+pub use heads::{
+    FinishedStreams, Head, Heads, HeadsReport, Reliable, Stream, Unread, hearers, proxies,
+};
 pub use name::Name;
 pub use page::{BatchId, FETCHES_MAX, PAGE_EVENTS, PageReader, Positions};
 pub use quorum::is_majority;

@@ -124,9 +124,11 @@ fn weigh(finished: &mut FinishedStreams, hosts: &str) -> Reliable {
 }
 
 #[test]
-fn heads_are_relied_on_while_one_machine_or_zone_is_silent_or_has_forgotten() {
+fn heads_are_relied_on_while_one_host_is_silent_or_has_forgotten() {
     let is_reliable = |hosts| weigh(&mut Default::default(), hosts) == Reliable::All;
-    assert_eq!(["AAA", "AAa", "AA1", "aaBBCC", "a1BBCC", "AABb"].map(is_reliable), [true; 6]);
+    assert_eq!(["AAA", "AAa", "AA1", "aABBCC", "A1BBCC", "AABb"].map(is_reliable), [true; 6]);
+    // One of the two may be in another zone by now, and so count as having heard of the other's batches.
+    assert_eq!(["aaBBCC", "a1BBCC"].map(is_reliable), [false; 2]);
     assert_eq!(["AAAaa", "Aa1", "aAbBCC", "1AbBCC", "AAAbb"].map(is_reliable), [false; 5]);
 }
 
@@ -137,4 +139,24 @@ fn otherwise_only_the_streams_that_silent_hosts_may_write_are_listed() {
     assert_eq!(weigh(finished, "aaAAA"), only(&[3, 4, 5]));
     weigh(finished, "AAAAA");
     assert_eq!(weigh(finished, "aaAAA"), only(&[3, 4, 5, 99]));
+}
+
+/// A host there gives out a batch of which no other has heard, even if it is cut off from its own machine's other host.
+#[test]
+fn on_two_machines_a_reader_lists_while_any_host_is_silent() {
+    let keeper = |(id, machine): (u32, char)| Keeper {
+        machine: machine.into(),
+        ..Keeper::alone(NodeId(id))
+    };
+    let keepers = Vec::from_iter((1..).zip("aab".chars()).map(keeper));
+    let report = |id: u32| {
+        let (heads, writing) = (Heads::default(), (id.into(), CELL));
+        (NodeId(id), HeadsReport { heads, writing, has_looked: true, has_checked_lately: true })
+    };
+    let lists_without = |silent| {
+        let reports = (1..=3).filter(|&id| Some(id) != silent).map(report).collect();
+        FinishedStreams::default().weigh(keepers.clone(), &Heads::default(), &reports)
+            != Reliable::All
+    };
+    assert_eq!([None, Some(1), Some(2), Some(3)].map(lists_without), [false, true, true, true]);
 }

@@ -1,6 +1,6 @@
 //! Keeps a batch from readers until a host outside this one's zone or machine has heard of it.
 //!
-//! The others do not list the bucket while only this zone is silent. They would say that the feed ends before a result
+//! The others do not list the bucket while only this host is silent. They would say that the feed ends before a result
 //! which has been given out here.
 
 use super::{Backlog, HAS_MOVED, PATIENCE};
@@ -8,7 +8,7 @@ use crate::{Archive, Cell, Result};
 use anyhow::ensure;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
-use ironfield_core_archive::{Head, Heads, Stream, hearers, with_failure_domains};
+use ironfield_core_archive::{Head, Heads, Stream, proxies, with_failure_domains};
 use ironfield_protocol::NodeId;
 use ironfield_protocol::format::Format;
 use std::collections::BTreeSet;
@@ -17,13 +17,11 @@ use tokio::time::timeout;
 
 const STREAMS_AT_ONCE: usize = 16;
 
-/// There are none in format 1, where every reader lists. Nor are there on two machines, since neither says by itself
-/// that the feed has ended.
+/// There are none in format 1, where every reader lists.
 pub(super) fn own_hearers(cell: &impl Cell) -> BTreeSet<NodeId> {
     let keepers = with_failure_domains(cell.keepers());
-    let machines = BTreeSet::from_iter(keepers.iter().map(|it| &it.machine)).len();
-    match cell.format() >= Format(2) && machines > 2 {
-        true => hearers(&keepers, cell.me()),
+    match cell.format() >= Format(2) {
+        true => proxies(&keepers, cell.me()),
         false => BTreeSet::new(),
     }
 }
