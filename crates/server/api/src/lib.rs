@@ -205,6 +205,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         node.spawn(async |node| node.keep_releasing_passes().await);
         node.spawn(async |node| node.await_catching_up().await);
         node.spawn(async |node| node.keep_decommissioning().await);
+        node.spawn(async |node| retirement::keep_reviewing_bequests(&node).await);
         node.spawn(async move |node| node.keep_removing_dead_gateways(replace_after).await);
         node.spawn(async |node| node.keep_announcing_divergences().await);
         node.spawn(async |node| node.keep_declaring_evidence().await);

@@ -19,6 +19,10 @@ use ironfield_protocol::{CellId, NodeInfo};
 use ironfield_server_membership::{Bequest, CellRecord, Draft, Stage};
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
+use std::time::Duration;
+
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 fn etcd_failed(error: anyhow::Error) -> Error {
     Error::caused_by("recording that in etcd", error)
@@ -96,6 +100,49 @@ pub async fn reopen(node: &Node, as_of: u64) -> Result<()> {
         return Err(nothing_changed(format_args!("cell {cell} is not closed")));
     }
     Ok(())
+}
+
+/// Voids what `close-cell` has found, so that the cell cannot be retired until it has been closed again.
+pub async fn void_closing(node: &Node) -> Result<()> {
+    // Every host has been told of the seal, but this one may not have heard what came of it.
+    if *node.membership.view().stage(node.info.cell) < Stage::Sealed {
+        return Ok(());
+    }
+    let mut draft = node.registry.draft(node.info.cell).await.map_err(etcd_failed)?;
+    if matches!(draft.record.stage, Stage::Empty { .. }) {
+        move_to(&mut draft, Stage::Closed).await?;
+        tracing::warn!("the cell's archive or retention has changed; run `close-cell` again");
+    }
+    Ok(())
+}
+
+/// Voids a closing that does not cover this host's settings, which a restart may have changed.
+pub async fn keep_reviewing_bequests(node: &Node) {
+    let mut reviewed = Vec::new();
+    loop {
+        tokio::time::sleep(REVIEW_EVERY).await;
+        let view = node.membership.view();
+        if let Stage::Empty { bequests, .. } = view.stage(node.info.cell)
+            && *bequests != reviewed
+        {
+            match is_covered_by(node, bequests).await {
+                Ok(true) => reviewed.clone_from(bequests),
+                Ok(false) if void_closing(node).await.is_ok() => {}
+                _ => tokio::time::sleep(RETRY_AFTER).await,
+            }
+        }
+    }
+}
+
+/// Whether an heir that can take all of `bequests` has this host's archive, and keeps replays as long.
+async fn is_covered_by(node: &Node, bequests: &[Bequest]) -> Result<bool> {
+    let retention_s = retention_s(node)?;
+    if bequests.iter().all(|it| it.retention_s < retention_s) {
+        return Ok(false);
+    }
+    let store = node.host()?.archive.store();
+    let seen = store.tokens(node.info.cell).await.map_err(archive::failed)?;
+    Ok(bequests.iter().any(|it| seen.contains(&it.token)))
 }
 
 fn not_yet(node: &Node, why: impl Display) -> Error {
@@ -227,6 +274,9 @@ impl Rpc for ConfirmEmpty {
                 "part of the feed is missing; `ironfield admin health` in that cell says what to do",
             ));
         }
+        if let Some(problem) = host.archive.read_back_problem() {
+            return Err(Error::conflict(format_args!("it {problem}")));
+        }
         let token = fastrand::u64(..);
         if is_sealed {
             host.archive.store().leave_token(token).await.map_err(archive::failed)?;
@@ -279,7 +329,8 @@ pub async fn retire(node: &Node, cell: CellId, accepts_loss: bool, as_of: u64) -
 async fn ensure_nothing_is_lost(node: &Node, cell: CellId, stage: &Stage) -> Result<()> {
     let Stage::Empty { sharers, bequests } = stage else {
         return Err(nothing_changed(format_args!(
-            "cell {cell} may hold matches that are not archived; start it, and run `close-cell` \
+            "cell {cell} may hold matches that are not archived, or has changed its archive or \
+             retention since it was closed; start it, and run `close-cell` \
              until that succeeds. If its disks are gone, say `--accept-loss`"
         )));
     };

@@ -26,7 +26,8 @@ impl Obstacle {
 }
 
 impl Archive {
-    pub(crate) fn read_back_problem(&self) -> Option<String> {
+    /// Why the old archive is still needed after a move, as the end of a sentence that begins "Host 1".
+    pub fn read_back_problem(&self) -> Option<String> {
         self.identity.unread_move()?;
         let waits = "waits for the archive to be read back after its move; keep the old one";
         Some(self.obstacle.get().clone().unwrap_or(waits.into()))

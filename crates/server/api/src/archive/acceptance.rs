@@ -53,6 +53,7 @@ impl Node {
         let gaps = match loss {
             Loss::Gaps(gaps) => AcceptGaps(gaps),
             Loss::Move(as_of) => {
+                crate::retirement::void_closing(self).await?;
                 let ids = Vec::from_iter(hosts.iter().map(|host| host.id));
                 self.host()?
                     .archive

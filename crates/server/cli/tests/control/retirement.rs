@@ -2,6 +2,7 @@
 
 use crate::archive::{HASTY, plan_s3, start_s3};
 use crate::archive_faults::{folder, objects};
+use crate::archive_place::restart;
 use crate::cells::{await_cells, init, join, start_etcd};
 use crate::desyncs::leave_evidence_aside;
 use crate::lab::{Lab, text, until};
@@ -356,12 +357,12 @@ fn a_cell_is_not_closed_while_a_host_has_evidence_that_the_archive_lacks() {
     assert!(state.is_file());
 }
 
-#[test]
-fn an_heir_misses_a_last_batch_that_vanished_before_anybody_read_it() {
+/// Cells 1 and 2 in one bucket, and a match of cell 2 that has ended.
+fn two_cells_in_a_bucket() -> (Lab, [ChildGuard; 2], MatchId) {
     let mut lab = Lab::new(false);
     let address = plan_s3(&mut lab);
     let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
-    let _servers = (start_s3(&lab, address), start_etcd(&lab, "etcd", ports));
+    let servers = [start_s3(&lab, address), start_etcd(&lab, "etcd", ports)];
     for id in [11, 12, 13].into_iter().chain(LEAVING) {
         let cell = format!("--etcd http://{} --cell {}", ports[0], id / 10);
         lab.plan(id, "host", &format!("{cell} {HASTY} --archive s3://bucket"));
@@ -371,6 +372,12 @@ fn an_heir_misses_a_last_batch_that_vanished_before_anybody_read_it() {
     [11, 12, 21, 22, 23].into_iter().for_each(|id| await_cells(&lab, id, 2));
     let id = lab.api(21).create("last", json!({ "cell": 2 })).status.id;
     lab.api(21).call(&format!("POST /v1/matches/{id}/end")).bytes();
+    (lab, servers, id)
+}
+
+#[test]
+fn an_heir_misses_a_last_batch_that_vanished_before_anybody_read_it() {
+    let (mut lab, _servers, id) = two_cells_in_a_bucket();
     close_and_stop(&mut lab);
     std::fs::rename(lab.path("s3/bucket/feed/2"), lab.path("lost")).unwrap();
     lab.run_ok(11, "admin retire-cell 2");
@@ -381,4 +388,100 @@ fn an_heir_misses_a_last_batch_that_vanished_before_anybody_read_it() {
     });
     std::fs::rename(lab.path("lost"), lab.path("s3/bucket/feed/2")).unwrap();
     assert!(feed(&lab, "cell=2").0.contains(&id));
+}
+
+/// Closes cell 2, and moves it to the prefix `new`, short of `accept-archive`.
+fn close_and_copy(lab: &mut Lab) {
+    close(lab);
+    LEAVING.into_iter().for_each(|host| restart(lab, host, Some("s3://bucket/new")));
+    for section in ["replays", "feed"] {
+        let [from, to] = ["s3/bucket", "s3/bucket/new"].map(|it| lab.path(it).join(section));
+        std::fs::create_dir_all(&to).unwrap();
+        disk::copy(&from.join("2"), &to.join("2")).unwrap();
+    }
+}
+
+fn accept_archive(lab: &Lab) {
+    until("it is accepted", || lab.run(21, "admin accept-archive").status.success().then_some(()));
+}
+
+#[test]
+fn a_cell_that_has_moved_its_archive_since_it_was_closed_is_not_retired() {
+    let (mut lab, _servers, _) = two_cells_in_a_bucket();
+    close_and_copy(&mut lab);
+    accept_archive(&lab);
+    LEAVING.into_iter().for_each(|id| lab.kill(id));
+    assert_refused(&lab, "admin retire-cell 2", "run `close-cell`");
+}
+
+#[test]
+fn a_cell_is_not_closed_while_its_move_has_left_a_damaged_copy() {
+    let (mut lab, _servers, id) = two_cells_in_a_bucket();
+    close_and_copy(&mut lab);
+    let [old, new] = ["s3/bucket", "s3/bucket/new"]
+        .map(|it| lab.path(&format!("{it}/replays/2/{}/{id}.replay", id.group())));
+    std::fs::write(&new, &std::fs::read(&old).unwrap()[..50]).unwrap();
+    accept_archive(&lab);
+    until("it names the damage", || {
+        let output = lab.run(21, "admin close-cell 2");
+        assert!(!output.status.success(), "it has closed");
+        text(&output).contains("damaged files").then_some(())
+    });
+    std::fs::copy(old, new).unwrap();
+    close(&lab);
+}
+
+#[test]
+fn a_cell_that_has_lengthened_its_retention_since_it_was_closed_is_not_retired() {
+    let (mut lab, _etcd) = two_cells("--archive archive --retention-days=30");
+    for id in LEAVING {
+        lab.kill(id);
+        lab.server(id).arguments.push("--retention-days=30".into());
+        lab.start(id);
+        lab.await_members(id, 3);
+    }
+    close(&lab);
+    lab.kill(22);
+    lab.server(22).arguments.pop();
+    lab.start(22);
+    let log = || std::fs::read_to_string(lab.path("node-22.log")).unwrap();
+    until("the closing is void", || log().contains("run `close-cell` again").then_some(()));
+    LEAVING.into_iter().for_each(|id| lab.kill(id));
+    assert_refused(&lab, "admin retire-cell 2", "run `close-cell`");
+}
+
+#[test]
+#[should_panic(expected = "the heir has deleted the replay")]
+fn accepting_a_cells_loss_does_not_shorten_the_life_of_its_replays() {
+    let (mut lab, _etcd) = two_cells("--archive archive --retention-days 0.00005");
+    let replay_in = |lab: &Lab, cell: u32, key: &str| {
+        let id = lab.api(11).create(key, json!({ "cell": cell })).status.id;
+        lab.api(11).call(&format!("POST /v1/matches/{id}/end")).bytes();
+        let replay = lab.path(&format!("archive/replays/{cell}/{}/{id}.replay", id.group()));
+        until("it is archived", || replay.exists().then_some(()));
+        replay
+    };
+    let inherited = replay_in(&lab, 2, "last");
+    LEAVING.into_iter().for_each(|id| lab.kill(id));
+    lab.run(11, "admin retire-cell 2 --accept-loss");
+    // The sweep that takes the first has ended by the time that the second is due.
+    for key in ["first", "second"] {
+        let own = replay_in(&lab, 1, key);
+        until("the heir's own has expired", || (!own.exists()).then_some(()));
+        assert!(inherited.exists(), "the heir has deleted the replay");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a second match")]
+fn a_key_outlives_the_cell_of_its_match() {
+    let (mut lab, _etcd) = two_cells("--archive archive");
+    let api = lab.api(11);
+    let create = |key: u32| api.create(&key.to_string(), json!({})).status.id;
+    let (key, id) = (0..).map(|key| (key, create(key))).find(|it| it.1.cell().0 == 2).unwrap();
+    api.call(&format!("POST /v1/matches/{id}/end")).bytes();
+    close_and_stop(&mut lab);
+    lab.run_ok(11, "admin retire-cell 2");
+    await_cells(&lab, 11, 1);
+    assert_eq!(create(key), id, "a second match");
 }
