@@ -1,6 +1,6 @@
 # Seats without links waited for a dead bucket
 
-**State:** fixed. **Found by:** an independent test of upgrades.
+**State:** open, as `unlinked-seats-await-the-bucket`. **Found by:** an independent test of upgrades.
 
 ## How it showed
 
@@ -12,15 +12,8 @@ In format 2 the last turn is in doubt, so those seats confirm nothing, and only 
 
 ## Fix
 
-In format 2 the archive is not needed once every seat is back, and one of them has claimed a turn in doubt within 3 s of the log's end. No such turn is served during a hold, so that
-claim can be repeated to a new leader. With a bucket that answers, the same seats already let the match play on.
+None has been tried. Every seat's return at the log's very end could answer `may_have_ended`. But without links, those seats may have had other turns with the same numbers, so that is not plainly safe.
 
 ## Test
 
-`seats_that_send_no_link_play_on_in_format_2_after_a_power_cut_that_takes_the_bucket` failed without the fix.
-`seats_that_send_no_link_need_the_bucket_in_format_2_if_one_is_away_or_all_are_far_behind` shows its limits.
-
-## Cost
-
-Format 2 [cannot tell a deposed leader's turns](seats-without-links-confirmed-a-deposed-leaders-turns.md) from those that such seats had. If backups bring those back while the bucket is down, and
-every seat returns, the match now plays on even if it has since been archived. Format 3 is unchanged.
+`seats_that_send_no_link_play_on_in_format_2_after_a_power_cut_that_takes_the_bucket`, which is expected to fail. It first passes without the trigger.

@@ -78,10 +78,8 @@ pub enum Place {
     /// It has had a turn which the log lacks.
     Ahead,
     AtTheEnd,
-    /// It has as many turns as one at the end, but its last is in doubt, and it gives no link for that.
-    Unlinked,
-    /// It says nothing of the log's end. It is further back, starts from a snapshot, or claims what the known
-    /// turns rule out.
+    /// It says nothing of the log's end. It is further back, starts from a snapshot, gives no link for a turn
+    /// in doubt, or claims what the known turns rule out.
     Behind,
 }
 
@@ -105,7 +103,7 @@ impl Place {
             Some(false) if is_in_doubt => Place::Ahead,
             Some(false) => Place::Behind,
             _ if lacks > CONFIRMS_WITHIN_S * TurnNumber::from(room.spec().turn_hz) => Place::Behind,
-            None if is_in_doubt => Place::Unlinked,
+            None if is_in_doubt => Place::Behind,
             _ => Place::AtTheEnd,
         }
     }

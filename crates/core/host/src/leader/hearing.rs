@@ -39,8 +39,6 @@ pub struct Hearing {
     pub logged: Claims,
     /// The seats whose first claim was of a turn in doubt, and came without its link.
     pub owing_links: SeatSet,
-    /// Whether such a claim was of the log's end, in format 2. That is all that a seat without links can show there.
-    pub has_an_unlinked_end: bool,
     unlinked_at: Option<Time>,
     /// How long the room had waited by `timed_at`.
     pub waited: Waited,
@@ -62,7 +60,6 @@ impl Hearing {
             claims,
             logged: claims,
             owing_links: SeatSet::EMPTY,
-            has_an_unlinked_end: false,
             unlinked_at: None,
             waited: Waited::default(),
             timed_at: now,
@@ -93,9 +90,8 @@ impl Hearing {
     /// Whether the match may have ended in a history that is lost, for all that its seats and the archive have said.
     fn may_have_ended(&self, room: &Room, has_heard_all: bool) -> bool {
         // A player who joins afresh may have seen the end, and is at the end of a lobby's log all the same.
-        let is_confirmed = !self.claims.confirming.is_empty()
-            && (room.has_started() || has_heard_all)
-            || self.has_an_unlinked_end && has_heard_all;
+        let is_confirmed =
+            !self.claims.confirming.is_empty() && (room.has_started() || has_heard_all);
         match self.in_archive {
             Some(InArchive::No) => false,
             // The other copies may have gone back to backups too.

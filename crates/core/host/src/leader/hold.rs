@@ -69,15 +69,13 @@ impl Leading<'_> {
         } else {
             Place::of(next_turn, link, room, known_turns, &self.state.turns(hosted).last_links())
         };
-        let Some(Hearing { claims, owing_links, has_an_unlinked_end, .. }) =
-            self.leader.hearing(hosted)
-        else {
+        let Some(Hearing { claims, owing_links, .. }) = self.leader.hearing(hosted) else {
             return;
         };
         // Before format 3 a survey cannot show what a majority has saved, and every last turn is in doubt.
-        if Needs::<3>::met_by(self.cx.formats.in_use).is_none() {
-            *has_an_unlinked_end |= place == Place::Unlinked;
-        } else if let Some(turns) = next_turn.filter(|&it| it > known_turns && it <= room.turns()) {
+        if let Some(turns) = next_turn.filter(|&it| it > known_turns && it <= room.turns())
+            && Needs::<3>::met_by(self.cx.formats.in_use).is_some()
+        {
             let highest =
                 if link.is_some() { &mut claims.linked_turns } else { &mut claims.unlinked_turns };
             *highest = turns.max(*highest);
