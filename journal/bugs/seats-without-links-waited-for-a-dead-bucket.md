@@ -17,3 +17,7 @@ None has been tried. Every seat's return at the log's very end could answer `may
 ## Test
 
 `seats_that_send_no_link_play_on_in_format_2_after_a_power_cut_that_takes_the_bucket`, which is expected to fail. It first passes without the trigger.
+
+## A fix that was undone
+
+3f9c9044 resumed without the bucket once every seat was back. An independent test then had an archived match play on after backups, which is worse than the wait.
