@@ -2,14 +2,19 @@
 //! health. One that changed nothing is answered with an error that says so. Any other is in doubt, and
 //! is answered with a 503. Repeating a command is harmless.
 
+pub mod acceptance;
+pub mod decommission;
+pub mod drain;
 mod orders;
+pub mod removal;
+pub mod retirement;
 
-use crate::archive::Loss;
-use crate::drain::Drain;
-use crate::health::{CheckHealth, Evidence, listed};
-use crate::leader::AtCore;
+use crate::admin::acceptance::Loss;
+use crate::admin::drain::Drain;
+use crate::cell::health::{CheckHealth, Evidence, listed};
+use crate::rpc::leader::AtCore;
 use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
-use crate::{Error, Node, Result, removal, retirement};
+use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Overview, Refusal, Reply};
 use ironfield_protocol::api::Cluster;
 use ironfield_protocol::format::Format;
@@ -228,7 +233,7 @@ impl Node {
     pub(crate) async fn overview(&self) -> Result<Overview> {
         match AtCore(Call::Overview).handle(self).await?? {
             Reply::Overview(overview) => Ok(overview),
-            _ => Err(crate::leader::unexpected()),
+            _ => Err(crate::rpc::leader::unexpected()),
         }
     }
 }

@@ -5,51 +5,19 @@
 //! `rpc`), and a request about a match is forwarded to the match's leader (see `leader`).
 
 mod admin;
-mod admission;
-mod announcements;
-mod archive;
-mod cell_records;
+mod cell;
 mod client;
-mod clocks;
-mod cluster;
-mod create;
-mod decommission;
-mod divergences;
-mod drain;
-mod edge_list;
-mod envelope;
 mod error;
-mod gateways;
-mod health;
 mod http;
-mod leader;
 mod matches;
-mod members;
-mod officials;
-mod origin;
-mod overflow;
-mod passes;
-mod recorded;
-mod removal;
-mod replays;
-mod resolver;
-mod results;
-mod retirement;
-mod roll_call;
 mod rpc;
-mod saves;
-mod search;
-mod seed;
-pub mod telemetry;
-mod timeline;
-mod transfer;
-mod wanted_cells;
 
+pub use cell::health::{Problem, ProblemName};
+pub use cell::telemetry;
 pub use client::{Client, ClientError};
 pub use error::Error;
-pub use health::{Problem, ProblemName};
 pub use http::{AUDIT_TARGET, AuditWriter, console, forbidden};
-pub use resolver::Resolver;
+pub use rpc::resolver::Resolver;
 
 use error::Result;
 use ironfield_protocol::api::NodeVersion;
@@ -75,7 +43,7 @@ pub struct Config {
     pub faults: Faults,
     pub registry: Registry,
     pub membership: Membership,
-    pub metrics: telemetry::Metrics,
+    pub metrics: cell::telemetry::Metrics,
     pub edge: Arc<ironfield_server_edge::Handle>,
     /// A folder for the unnamed temporary files that hold large replays in transit.
     pub scratch: PathBuf,
@@ -107,25 +75,25 @@ pub struct Node {
     keys: Keys,
     faults: Faults,
     registry: Registry,
-    metrics: telemetry::Metrics,
+    metrics: cell::telemetry::Metrics,
     edge: Arc<ironfield_server_edge::Handle>,
     scratch: PathBuf,
     host: Option<Host>,
     draining: AtomicBool,
     drains_asked: AtomicUsize,
     peer_client: rpc::PeerClient,
-    leaders: leader::Leaders,
+    leaders: rpc::leader::Leaders,
     /// Limits the rate at which recorded turns reach this host's core.
     preloading: Pacer,
-    audiences: passes::Audiences,
-    origin: origin::Driver,
-    wanted_cells: wanted_cells::WantedCells,
+    audiences: matches::passes::Audiences,
+    origin: matches::origin::Driver,
+    wanted_cells: rpc::wanted_cells::WantedCells,
     /// The cells that this cell's key group has found missing from callers' lists.
     missed_cells: Mutex<BTreeSet<CellId>>,
     admits_all: bool,
-    reservations: Mutex<admission::Reservations>,
-    effort: Mutex<admission::EffortMeter>,
-    ratchet: Mutex<admission::Ratchet>,
+    reservations: Mutex<cell::admission::Reservations>,
+    effort: Mutex<cell::admission::EffortMeter>,
+    ratchet: Mutex<cell::admission::Ratchet>,
     limits: http::Limits,
     audit: http::Audit,
 }
@@ -162,7 +130,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         .unzip();
     let node = Arc::new(Node {
         info: membership.me().clone(),
-        origin: origin::Driver::new(&keys),
+        origin: matches::origin::Driver::new(&keys),
         build,
         membership,
         started: Instant::now(),
@@ -205,7 +173,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         node.spawn(async |node| node.keep_releasing_passes().await);
         node.spawn(async |node| node.await_catching_up().await);
         node.spawn(async |node| node.keep_decommissioning().await);
-        node.spawn(async |node| retirement::keep_reviewing_bequests(&node).await);
+        node.spawn(async |node| admin::retirement::keep_reviewing_bequests(&node).await);
         node.spawn(async move |node| node.keep_removing_dead_gateways(replace_after).await);
         node.spawn(async |node| node.keep_announcing_divergences().await);
         node.spawn(async |node| node.keep_declaring_evidence().await);

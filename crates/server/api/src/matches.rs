@@ -1,10 +1,26 @@
 //! Looks up, ends and lists matches. A match that has left its replicas is looked for in the
 //! archive.
 
+pub mod announcements;
+pub mod archive;
+pub mod create;
+pub mod divergences;
+pub mod edge_list;
+pub mod officials;
+pub mod origin;
+pub mod overflow;
+pub mod passes;
+pub mod recorded;
+pub mod replays;
+pub mod results;
+pub mod saves;
+pub mod search;
+pub mod seed;
+pub mod timeline;
 use crate::http::Resource;
-use crate::leader::{AtCore, AtLeader, status_in};
-use crate::roll_call::KnownHosts;
 use crate::rpc::Rpc;
+use crate::rpc::leader::{AtCore, AtLeader, status_in};
+use crate::rpc::roll_call::KnownHosts;
 use crate::{Error, Node, Result};
 use futures_util::future::{join_all, try_join};
 use ironfield_core_host::{Call, LABEL_BYTES_MAX, Refusal, Reply};

@@ -13,10 +13,18 @@
 //! format. An older node refuses it in its own newest format, and is then called again in that one.
 //! If the request cannot be said in that one, the node's cell cannot carry it out either, so it is refused for good.
 
+pub mod clocks;
+pub mod envelope;
+pub mod leader;
+pub mod members;
 mod reach;
+pub mod resolver;
+pub mod roll_call;
+pub mod transfer;
+pub mod wanted_cells;
 
-use crate::envelope::Target;
-use crate::members::ListMembers;
+use crate::rpc::envelope::Target;
+use crate::rpc::members::ListMembers;
 use crate::{Error, Node, Result};
 use bytes::Bytes;
 use futures_util::future::join_all;

@@ -1,9 +1,9 @@
 //! Gives an operator's order to the hosts' cores, by the rule of [`OrderCase`].
 
 use super::{AdminCommand, LOOK_AGAIN_AFTER, SILENCE_NOTICED_WITHIN, in_doubt, nothing_changed};
-use crate::health::Evidence;
-use crate::leader::AtCore;
-use crate::members::ListMembers;
+use crate::cell::health::Evidence;
+use crate::rpc::leader::AtCore;
+use crate::rpc::members::ListMembers;
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, OrderAnswers, OrderCase, OrderFailure, Refusal};
 use ironfield_protocol::api::Cluster;

@@ -3,7 +3,7 @@
 use super::Shared;
 use super::extract::{Nothing, Query};
 use super::key_shares::Resource;
-use crate::replays::ReplayFile;
+use crate::matches::replays::ReplayFile;
 use crate::{Error, Result};
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};

@@ -1,7 +1,7 @@
 //! Sends a replay to a client a chunk at a time.
 
 use super::key_shares::Slot;
-use crate::replays::ReplayFile;
+use crate::matches::replays::ReplayFile;
 use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};

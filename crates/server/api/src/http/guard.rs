@@ -6,7 +6,7 @@ use super::key_shares::{KeyShares, Resource, Slot};
 use super::pace::Pace;
 use super::readiness::Readiness;
 use super::unsent::Unsent;
-use crate::envelope::SERVED_KEY;
+use crate::rpc::envelope::SERVED_KEY;
 use crate::{Error, Result};
 use axum::Extension;
 use axum::body::{Body, HttpBody};
@@ -111,7 +111,7 @@ pub async fn require_peer(
         return Err(Error::new(ProblemCode::Unauthorized, "this needs a node's certificate"));
     }
     caller.until_connected(&node.faults).await;
-    crate::envelope::receive(&node, request, next).await
+    crate::rpc::envelope::receive(&node, request, next).await
 }
 
 /// Withholds a broadcast's file while viewers have left too many unread. A refusal counts for nothing, so

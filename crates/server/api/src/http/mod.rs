@@ -25,15 +25,16 @@ pub(crate) use key_shares::Resource;
 pub use scopes::forbidden;
 pub use tls::NODE_PROTOCOL;
 
-use crate::archive::{self, peers};
-use crate::removal;
+use crate::admin::removal;
+use crate::matches::archive::peers;
+use crate::matches::saves::rpcs as saves;
+use crate::matches::search::rpcs as search;
+use crate::rpc::transfer::{self, Transfer};
 use crate::rpc::{self, Rpc};
-use crate::saves::rpcs as saves;
-use crate::search::rpcs as search;
-use crate::transfer::{self, Transfer};
-use crate::{Error, Node, health};
+use crate::{Error, Node, cell::health};
 use crate::{
-    admin, admission, cluster, create, drain, leader, matches, members, officials, replays, results,
+    admin, admin::drain, cell::admission, cell::cluster, matches, matches::create,
+    matches::officials, matches::replays, matches::results, rpc::leader, rpc::members,
 };
 use axum::Router;
 use axum::body::Body;
@@ -125,29 +126,29 @@ fn internal() -> Router<Arc<Node>> {
 
 fn rpcs() -> Vec<Route> {
     vec![
-        route::<crate::decommission::ReadProgress>(),
-        route::<crate::decommission::Request>(),
+        route::<crate::admin::decommission::ReadProgress>(),
+        route::<crate::admin::decommission::Request>(),
         route::<drain::Drain>(),
         route::<drain::MayDrain>(),
         route::<admin::AdminCommand>(),
         route::<admission::Release>(),
         route::<admin::ReadVersion>(),
         route::<admission::Reserve>(),
-        route::<archive::AcceptGaps>(),
-        route::<archive::ListGaps>(),
-        route::<archive::ReadLoss>(),
-        route::<crate::cell_records::HasVersions>(),
-        route::<crate::cell_records::ReadRegistry>(),
-        route::<crate::cell_records::TakeRecords>(),
-        route::<crate::clocks::ReadClock>(),
+        route::<crate::admin::acceptance::AcceptGaps>(),
+        route::<crate::admin::acceptance::ListGaps>(),
+        route::<crate::admin::acceptance::ReadLoss>(),
+        route::<crate::cell::cell_records::HasVersions>(),
+        route::<crate::cell::cell_records::ReadRegistry>(),
+        route::<crate::cell::cell_records::TakeRecords>(),
+        route::<crate::rpc::clocks::ReadClock>(),
         route::<cluster::Scrape>(),
         route::<create::Deliver>(),
         route::<results::ListBatches>(),
-        route::<crate::roll_call::KnownHosts>(),
+        route::<crate::rpc::roll_call::KnownHosts>(),
         route::<results::ReadResults>(),
-        route::<crate::retirement::ConfirmEmpty>(),
-        route::<crate::retirement::CouldInherit>(),
-        route::<crate::timeline::ReadTimeline>(),
+        route::<crate::admin::retirement::ConfirmEmpty>(),
+        route::<crate::admin::retirement::CouldInherit>(),
+        route::<crate::matches::timeline::ReadTimeline>(),
         route::<health::GetReport>(),
         route::<health::CheckHealth>(),
         route::<health::Summarize>(),
@@ -159,7 +160,7 @@ fn rpcs() -> Vec<Route> {
         route::<Gossip>(),
         route::<members::ListMembers>(),
         route::<members::RunOf>(),
-        route::<crate::announcements::Announce>(),
+        route::<crate::matches::announcements::Announce>(),
         route::<officials::Officiate>(),
         route::<peers::NewsFor>(),
         route::<peers::VersionsOf>(),
@@ -187,7 +188,7 @@ fn rpcs() -> Vec<Route> {
         transfer::<replays::Download>(),
         transfer::<saves::AssembleSoFar>(),
         transfer::<saves::GetSnapshot>(),
-        transfer::<crate::divergences::GetAttachment>(),
+        transfer::<crate::matches::divergences::GetAttachment>(),
         transfer::<saves::PutSnapshot>(),
     ]
 }

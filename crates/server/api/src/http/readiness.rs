@@ -2,7 +2,7 @@
 //! that closes turns. However many requests arrive, that thread is asked only ten times a second.
 
 use crate::Node;
-use crate::health::{Evidence, GetReport};
+use crate::cell::health::{Evidence, GetReport};
 use crate::rpc::Rpc;
 use ironfield_protocol::api::NodeState;
 use std::sync::atomic::{AtomicBool, Ordering};

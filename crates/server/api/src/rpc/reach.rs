@@ -3,8 +3,8 @@
 //! A dead machine sends no reset, and its connection takes over a second to time out. So hosts are probed
 //! side by side, and a cell that is known to be down costs a request almost nothing.
 
-use crate::envelope::Target;
-use crate::members::ListMembers;
+use crate::rpc::envelope::Target;
+use crate::rpc::members::ListMembers;
 use crate::{Error, Node, Result};
 use futures_util::StreamExt;
 use futures_util::future::join_all;

@@ -1,0 +1,8 @@
+//! What a cell knows of itself: its health, its capacity and its metrics.
+
+pub mod admission;
+pub mod cell_records;
+pub mod cluster;
+pub mod gateways;
+pub mod health;
+pub mod telemetry;

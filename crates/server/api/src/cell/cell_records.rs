@@ -1,0 +1,129 @@
+//! Carries the records of cells between nodes, where etcd's watches are not enough.
+
+use crate::cell::health::GetReport;
+use crate::rpc::Rpc;
+use crate::{Error, Node, Result};
+use futures_util::{StreamExt, stream};
+use ironfield_protocol::CellId;
+use ironfield_protocol::format::Format;
+use ironfield_server_membership::CellRecord;
+use serde::{Deserialize, Serialize};
+use std::time::{Duration, Instant};
+
+const CHECK_EVERY: Duration = Duration::from_millis(250);
+
+/// How often a cell that could not be told is tried again.
+const RETRY_EVERY: Duration = Duration::from_secs(5);
+
+const CELLS_AT_ONCE: usize = 8;
+
+impl Node {
+    /// Sees to it that every other cell has this one's record, and those of the cells that it has retired.
+    /// One that is cut off from etcd would otherwise leave this cell's matches out of its answers.
+    pub(crate) async fn keep_announcing_cell(&self) {
+        let (mut told, mut untold, mut due) = (Vec::new(), Vec::new(), Instant::now());
+        loop {
+            tokio::time::sleep(CHECK_EVERY).await;
+            let (view, own) = (self.membership.view(), self.info.cell);
+            let ours = view.inherited_cells().into_iter().chain([own]);
+            let news = Vec::from_iter(ours.filter_map(|it| Some((it, view.record(it)?.version))));
+            if news != told {
+                // A cell that is listed later has read all of this in etcd.
+                (told, untold, due) = (news, view.cells(), Instant::now());
+            }
+            if !untold.is_empty() && Instant::now() >= due && self.speaks_for_cell() {
+                let question = &HasVersions(told.clone());
+                let tell = |cell| async move {
+                    self.announce_to(cell, question).await.err().map(|_| cell)
+                };
+                let outcomes = stream::iter(untold).map(tell).buffer_unordered(CELLS_AT_ONCE);
+                untold = outcomes.filter_map(std::future::ready).collect().await;
+                due = Instant::now() + RETRY_EVERY;
+            }
+        }
+    }
+
+    /// Whether this is the lowest host that runs.
+    pub(crate) fn speaks_for_cell(&self) -> bool {
+        let mut hosts = self.own_hosts().into_iter();
+        let first = hosts.find(|it| self.is_me(it) || !self.membership.liveness().suspects(it));
+        first.is_some_and(|it| self.is_me(&it))
+    }
+
+    async fn announce_to(&self, cell: CellId, question: &HasVersions) -> Result<()> {
+        if self.call_cell(cell, question).await? {
+            return Ok(());
+        }
+        self.call_cell(cell, &TakeRecords(self.membership.view().records())).await
+    }
+
+    /// Learns which cells and regions there are at this moment, as it must before it denies one.
+    pub(crate) async fn refresh_cells(&self) -> Result<()> {
+        let (view, own) = (self.membership.view(), self.info.cell);
+        if self.host.is_none() && view.record(own).is_none() {
+            let region = self.call_cell(own, &GetReport).await?.region;
+            self.membership.update(|view| {
+                view.region_of_hosts = region;
+                false
+            });
+        }
+        if !view.is_only_cell() {
+            let records = match view.me().has_registry {
+                true => ReadRegistry.handle(self).await?,
+                false => self.call_cell(own, &ReadRegistry).await?,
+            };
+            self.membership.update(|view| view.merge_records(records));
+        }
+        Ok(())
+    }
+}
+
+/// Asks a host whether it has these cells' records, in these versions or later ones.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct HasVersions(Vec<(CellId, u64)>);
+
+impl Rpc for HasVersions {
+    const NAME: &str = "has-records";
+    const SINCE: Format = Format(3);
+    type Response = bool;
+
+    async fn handle(self, node: &Node) -> Result<bool> {
+        let view = node.membership.view();
+        Ok(self
+            .0
+            .iter()
+            .all(|&(cell, least)| view.record(cell).is_some_and(|it| it.version >= least)))
+    }
+}
+
+/// Gives a host all the caller's records, since whoever knows one must know all earlier ones.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TakeRecords(Vec<CellRecord>);
+
+impl Rpc for TakeRecords {
+    const NAME: &str = "take-records";
+    const SINCE: Format = Format(3);
+    type Response = ();
+
+    async fn handle(self, node: &Node) -> Result<()> {
+        node.membership.update(|view| view.merge_records(self.0));
+        Ok(())
+    }
+}
+
+/// Has a node read etcd, and give all its records.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadRegistry;
+
+impl Rpc for ReadRegistry {
+    const NAME: &str = "read-registry";
+    const SINCE: Format = Format(3);
+    type Response = Vec<CellRecord>;
+
+    async fn handle(self, node: &Node) -> Result<Vec<CellRecord>> {
+        let failed =
+            |why| Error::caused_by("etcd cannot say which cells and regions there are", why);
+        node.registry.refresh().await.map_err(failed)?;
+        Ok(node.membership.view().records())
+    }
+}

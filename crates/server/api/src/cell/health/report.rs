@@ -1,0 +1,149 @@
+//! What one node says of itself when it is asked.
+
+use crate::rpc::Rpc;
+use crate::{Node, Result, cell::telemetry};
+use ironfield_core_host::{Call, Overview, Reply};
+use ironfield_protocol::api::{NodeState, NodeStatus};
+use ironfield_protocol::format::OptionalSince;
+use ironfield_protocol::{CellId, NodeId, NodeInfo};
+use ironfield_server_membership::Load;
+use ironfield_server_net::keys::KeysSummary;
+use serde::{Deserialize, Serialize};
+
+/// One node's report. The default value of every field must mean "not shown to be sound".
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub status: NodeStatus,
+    /// `None` for a gateway, and for a host whose core did not answer.
+    pub core: Option<Overview>,
+    /// Whether the host has verified every segment on its disk since it started.
+    pub segments_verified: bool,
+    /// Why `status.repairing_archive` is set, as the end of a sentence about the host.
+    pub archive_problem: Option<String>,
+    /// The claims on this cell's ids, or on its number, that the node is rejecting.
+    pub clashes: Vec<String>,
+    /// Whether the node has a public certificate that has expired. A node that does not answer
+    /// leaves this unset, and is a problem already.
+    pub has_expired_certificate: bool,
+    /// Whether the node is draining, or is asking whether it may.
+    pub is_leaving: bool,
+    /// What the node carries, and what it can.
+    pub load: Load,
+    /// This is empty for a node that does not answer.
+    pub keys: KeysSummary,
+    /// The time by the node's own clock, if it answered.
+    pub unix_s: Option<i64>,
+    /// Why etcd does not list the cell, if this is a host of a founded cell, or one that etcd fails.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub unlisted: Option<String>,
+    /// The node's own setting.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub region: Option<String>,
+    /// The cells that the key group has heard of, and of which this host has no record.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub unrecorded_cells: Vec<CellId>,
+    /// The hosts whose API did not answer this node's latest call.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub unanswering_apis: Vec<NodeId>,
+    /// Whether its data directory is known to have evidence of a divergence, which the archive may lack.
+    #[serde(default, with = "OptionalSince::<3>")]
+    pub has_unarchived_evidence: bool,
+}
+
+impl NodeReport {
+    /// Stands in for a node that did not answer.
+    pub fn unanswered(info: NodeInfo) -> NodeReport {
+        NodeReport { status: NodeStatus { info, ..NodeStatus::default() }, ..NodeReport::default() }
+    }
+}
+
+/// Asks a node for its report.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetReport;
+
+impl Rpc for GetReport {
+    const NAME: &str = "report";
+    type Response = NodeReport;
+
+    async fn handle(self, node: &Node) -> Result<NodeReport> {
+        // This is read before the core is asked, so that the overview includes all the damage
+        // found.
+        let segments_verified = node.host.as_ref().is_some_and(|host| host.core.has_scrubbed());
+        let mut overview = match &node.host {
+            Some(host) => match host.core.call(Call::Overview).await {
+                Ok(Reply::Overview(overview)) => Some(overview),
+                _ => None,
+            },
+            None => None,
+        };
+        let has_evidence = node.host.as_ref().and_then(|it| it.archive.has_set_aside());
+        // This keeps a host from being removed in every format, whichever build asks.
+        for own in
+            overview.iter_mut().flat_map(|it| &mut it.hosts).filter(|it| it.id == node.info.id)
+        {
+            own.vacated &= has_evidence == Some(false);
+        }
+        let is_sound = node.host.is_none() || overview.as_ref().is_some_and(|view| view.ready);
+        let state = match (node.is_draining(), is_sound && node.is_serving()) {
+            (true, _) => NodeState::Draining,
+            (false, true) => NodeState::Ready,
+            (false, false) => NodeState::Unready,
+        };
+        let core = node.host.as_ref().map(|host| host.core.stats()).unwrap_or_default();
+        let (edge, usage) = (node.edge.stats(), telemetry::Usage::now());
+        let archive_problem = node.host.as_ref().and_then(|host| {
+            let with_given_up = || {
+                let lost = overview.as_ref()?.hosts.iter().filter(|it| it.lost).map(|it| it.id);
+                host.archive.problem_with_given_up(&Vec::from_iter(lost))
+            };
+            let with_room = || host.archive.problem_with_room(node);
+            host.archive.problem(node).or_else(with_given_up).or_else(with_room)
+        });
+        let status = NodeStatus {
+            info: node.info.clone(),
+            state,
+            version: Some(node.version()),
+            uptime_s: node.started.elapsed().as_secs(),
+            repairing_archive: archive_problem.is_some(),
+            clients: (edge.players + edge.spectators) as u64,
+            edge_threads: node.edge.threads(),
+            rooms_led: core.rooms_led,
+            rooms_held: core.rooms_led + core.rooms_followed,
+            groups_led: core.groups_led,
+            groups_held: core.groups_led + core.groups_followed + core.groups_recovering,
+            turns_saved: core.turns_saved,
+            commits: core.commits,
+            commit_us: core.commit_us,
+            elections: core.elections,
+            cpu_ms: usage.cpu.as_millis() as u64,
+            rss_bytes: usage.rss_bytes,
+        };
+        let now = ironfield_server_net::clock::unix_s().cast_signed();
+        let view = node.membership.view();
+        let is_due = view.me().founding.is_some() || view.registry_error.is_some();
+        let unlisted = view.unlisted().filter(|_| node.host.is_some() && is_due);
+        let cause = view.registry_error.as_ref().map(|it| format!(" ({it})")).unwrap_or_default();
+        let missed = node.missed_cells.lock().unwrap().clone().into_iter();
+        let mut unanswering = node.own_hosts();
+        unanswering.retain(|it| !node.is_me(it) && node.membership.liveness().cannot_call(it));
+        Ok(NodeReport {
+            unanswering_apis: unanswering.iter().map(|it| it.id).collect(),
+            unrecorded_cells: missed
+                .filter(|&it| it != node.info.cell && view.record(it).is_none())
+                .collect(),
+            region: view.region_setting.clone(),
+            unlisted: unlisted.map(|why| format!("{why}{cause}")),
+            status,
+            core: overview,
+            segments_verified,
+            is_leaving: node.is_leaving(),
+            load: node.own_load(),
+            archive_problem,
+            has_unarchived_evidence: has_evidence == Some(true),
+            unix_s: Some(now),
+            keys: node.keys.summary(),
+            clashes: node.membership.clashes(),
+            has_expired_certificate: node.keys.public_expiry_unix_s().is_some_and(|at| at < now),
+        })
+    }
+}

@@ -1,0 +1,145 @@
+//! Takes ended matches, snapshots and divergences from this host's core to the archive.
+
+use super::failed;
+use crate::rpc::leader::unexpected;
+use crate::{Host, Node, Result};
+use anyhow::Context;
+use bytes::Bytes;
+use ironfield_core_host::{Call, InArchive, Listing, Reply, SnapshotTask};
+use ironfield_server_archive::{Name, SnapshotFile};
+use ironfield_server_host::ArchiveJob;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{Semaphore, mpsc};
+
+const JOBS_AT_ONCE: usize = 16;
+/// More are taken from the queue than that, so that evidence does not wait in it behind a silent archive.
+const JOBS_TAKEN_MAX: usize = 4096;
+
+const SCAN_GAP: Duration = Duration::from_secs(1);
+
+/// How many matches the scan for divergences lists at a time. It is few, because the replica thread
+/// makes each page between two turns.
+const SCAN_PAGE: usize = 200;
+const PAGE_GAP: Duration = Duration::from_millis(20);
+
+impl Node {
+    pub(crate) async fn run_archive(&self) {
+        if let Some(host) = &self.host {
+            host.archive.run(self).await;
+        }
+    }
+
+    pub(crate) async fn keep_archiving(self: Arc<Node>, mut jobs: mpsc::Receiver<ArchiveJob>) {
+        let [taken, slots] = [JOBS_TAKEN_MAX, JOBS_AT_ONCE].map(Semaphore::new).map(Arc::new);
+        while let (Ok(place), Some(job)) = (taken.clone().acquire_owned().await, jobs.recv().await)
+        {
+            let slots = slots.clone();
+            self.spawn(async move |node| {
+                node.archive(job, &slots).await;
+                drop(place);
+            });
+        }
+    }
+
+    async fn archive(&self, job: ArchiveJob, slots: &Semaphore) {
+        let Some(Host { archive, .. }) = &self.host else { return };
+        let _slot = match job {
+            ArchiveJob::Evidence(_) | ArchiveJob::Witness(_) => None,
+            _ => slots.acquire().await.ok(),
+        };
+        match job {
+            ArchiveJob::Store { status, replay, receipt } => {
+                let id = status.id;
+                let store = async {
+                    let timeline = self.attach_timeline(id).await?;
+                    archive.add_match_with(self, *status, replay, timeline).await
+                };
+                match store.await {
+                    Ok(()) => receipt.stored(),
+                    Err(error) => {
+                        metrics::counter!("ironfield_archive_failures_total").increment(1);
+                        tracing::warn!(%id, %error, "cannot archive a match; its replicas keep it");
+                    }
+                }
+            }
+            ArchiveJob::Snapshot(mut job) => {
+                match self.store_or_read(job.task, job.to_store.clone()).await {
+                    Ok(packed) => job.outcome = Some(packed),
+                    Err(error) => {
+                        let (id, turn) = (job.task.room, job.task.header.claim.turn);
+                        tracing::warn!(%id, turn, %error, "the archive cannot take or give a snapshot");
+                    }
+                }
+            }
+            ArchiveJob::Evidence(mut job) => match self.store_evidence(&job, slots).await {
+                Ok(()) => job.is_stored = true,
+                Err(error) => {
+                    let id = job.task.room;
+                    tracing::warn!(%id, %error, "the archive cannot take a divergence's evidence");
+                }
+            },
+            ArchiveJob::Witness(mut job) => {
+                job.held = archive.store().witness(job.founding, job.to_store.take()).await;
+            }
+            ArchiveJob::Ask(mut question) => {
+                let id = question.room;
+                match archive.complete_match(self, id, &question.lost_hosts).await {
+                    Ok(true) => question.answer = InArchive::Yes,
+                    Ok(false) => question.answer = InArchive::No,
+                    Err(_) if archive.is_unlikely_to_have(self, id).await => {
+                        question.answer = InArchive::Unlikely;
+                    }
+                    Err(error) => {
+                        tracing::warn!(%id, %error, "cannot look for a match in the archive")
+                    }
+                }
+            }
+        }
+    }
+
+    /// Stores a snapshot's bytes, or else reads them.
+    async fn store_or_read(
+        &self,
+        task: SnapshotTask,
+        to_store: Option<Bytes>,
+    ) -> anyhow::Result<Bytes> {
+        let (archive, SnapshotTask { room: id, header, .. }) = (&self.host()?.archive, task);
+        if let Some(packed) = to_store {
+            archive.add_snapshot(SnapshotFile { id, header, packed: packed.clone() }).await?;
+            return Ok(packed);
+        }
+        let name = Name::of_snapshot(id, header.claim.turn);
+        let file = archive.find(self, name).await.found().context("no sound copy was found")?;
+        Ok(SnapshotFile::read(name, file).await?.packed)
+    }
+
+    /// Announces divergences while their match still runs. One that a failover hides from this scan
+    /// is announced with the match's result.
+    pub(crate) async fn keep_announcing_divergences(&self) {
+        let Ok(host) = self.host() else { return };
+        let mut seen = (0, 0);
+        loop {
+            tokio::time::sleep(SCAN_GAP).await;
+            let stats = host.core.stats();
+            let now = (stats.divergences, stats.elections);
+            if now != seen && self.announce_divergences().await.is_ok() {
+                seen = now;
+            }
+        }
+    }
+
+    async fn announce_divergences(&self) -> Result<()> {
+        let (host, mut after) = (self.host()?, None);
+        loop {
+            let list = Call::List { after, search: String::new(), phase: None, limit: SCAN_PAGE };
+            let Reply::Matches(Listing { matches: page, .. }) = host.core.call(list).await? else {
+                return Err(unexpected());
+            };
+            let Some(last) = page.last() else { return Ok(()) };
+            after = Some(last.id);
+            host.archive.announce_divergences(page).await.map_err(failed)?;
+            tokio::time::sleep(PAGE_GAP).await;
+        }
+    }
+}

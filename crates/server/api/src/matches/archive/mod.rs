@@ -1,0 +1,112 @@
+//! Connects the archive (`ironfield-server-archive`) to this host's core and to the other hosts.
+
+mod ingest;
+pub mod peers;
+
+use crate::matches::Inspect;
+use crate::matches::saves::rpcs::EnsureUpgraded;
+use crate::matches::search::rpcs::ArchivedStatus;
+use crate::rpc::FAILOVER_TIMEOUT;
+use crate::rpc::leader::AtLeader;
+use crate::{Error, Node, Result};
+use ironfield_core_host::{Call, Refusal, Reply, SaveCall};
+use ironfield_protocol::api::{MatchStatus, ProblemCode};
+use ironfield_protocol::format::Needs;
+use ironfield_protocol::{MatchId, NodeId, NodeInfo};
+use ironfield_server_archive::{Blob, Lookup, Part};
+use std::time::Instant;
+
+/// Turns a failure of the archive into an error that is worth another try.
+pub fn failed(error: impl Into<anyhow::Error>) -> Error {
+    Error::caused_by("the archive failed", error)
+}
+
+impl Node {
+    /// Finds a match's replay or status in the archive, or fails with `otherwise`. "Not found" is final for a
+    /// caller, so it is said only if every host that might have the object has looked, and
+    /// none has found a damaged copy.
+    pub(crate) async fn find_archived(
+        &self,
+        id: MatchId,
+        part: Part,
+        otherwise: Error,
+    ) -> Result<Blob> {
+        match self.host()?.archive.find_match(self, id, part).await {
+            Lookup::Found(blob) => Ok(blob),
+            Lookup::Unreadable if otherwise.code() == ProblemCode::NotFound => {
+                Err(Error::unavailable(
+                    "no such match is live, and part of the archive is out of reach or damaged",
+                ))
+            }
+            Lookup::Absent | Lookup::Unreadable => Err(otherwise),
+        }
+    }
+
+    /// A match's status, or `None` if no replica and no part of the archive has it. Not every such match gets a
+    /// 404: after a hold or a seal, its group cannot tell one that has expired from one that was lost, and
+    /// a dead host's folder cannot be read.
+    pub(crate) async fn status_unless_gone(&self, id: MatchId) -> Result<Option<MatchStatus>> {
+        use Refusal::{Archived, MayBeLost, NoSuchMatch, Sealed};
+        let (cell, began) = (self.cell_to_read(id), Instant::now());
+        let mut status = self.call_cell(cell, &Inspect(id)).await;
+        // There is no time to wait twice for a silent bucket or cell.
+        if status.as_ref().is_err_and(|error| error.code() != ProblemCode::NotFound)
+            && began.elapsed() < FAILOVER_TIMEOUT
+            && let Ok(Err(NoSuchMatch | Archived | Sealed(_) | MayBeLost(_))) =
+                self.call_cell(cell, &AtLeader(Call::Inspect(id))).await
+        {
+            status = self.call_cell(cell, &ArchivedStatus(id)).await;
+        }
+        match status {
+            Err(error) if error.code() == ProblemCode::NotFound => Ok(None),
+            status => status.map(Some),
+        }
+    }
+
+    /// The same for an id under which a retry may yet make a match. After a hold, [`Inspect`] would give it up for good.
+    pub(crate) async fn status_if_made(&self, id: MatchId) -> Result<Option<MatchStatus>> {
+        let cell = self.cell_to_read(id);
+        let is_on_replicas = match self.call_cell(cell, &EnsureUpgraded).await {
+            // Format 1 gives up no id.
+            Err(error) if error.code() == ProblemCode::Conflict => {
+                return self.status_unless_gone(id).await;
+            }
+            needs => self.is_on_replicas(Some(needs?), id).await,
+        };
+        if matches!(is_on_replicas, Ok(true)) {
+            return self.status_unless_gone(id).await;
+        }
+        match self.call_cell(cell, &ArchivedStatus(id)).await {
+            Err(error) if error.code() == ProblemCode::NotFound => is_on_replicas.map(|_| None),
+            status => status.map(Some),
+        }
+    }
+
+    /// Whether the leader of a match's group has it. Asking gives up no id, if `needs` is what the cell's format meets.
+    async fn is_on_replicas(&self, needs: Option<Needs<2>>, id: MatchId) -> Result<bool> {
+        use Refusal::{Archived, Held, MayBeLost, NoSuchMatch, Sealed};
+        let save_nothing = |needs| Call::Save(needs, id, SaveCall::ArchiveSnapshot { before: 0 });
+        let call = AtLeader(needs.map_or(Call::Inspect(id), save_nothing));
+        match self.call_cell(self.cell_to_read(id), &call).await? {
+            Ok(_) | Err(Held(_)) => Ok(true),
+            Err(NoSuchMatch | Archived | Sealed(_) | MayBeLost(_)) => Ok(false),
+            Err(other) => Err(other.into()),
+        }
+    }
+
+    /// The hosts whose loss an operator has accepted. Their folders count as empty.
+    pub(crate) async fn lost_hosts(&self) -> Result<Vec<NodeId>> {
+        let Reply::Overview(overview) = self.host()?.core.call(Call::Overview).await? else {
+            return Err(crate::rpc::leader::unexpected());
+        };
+        Ok(overview.hosts.iter().filter(|host| host.lost).map(|host| host.id).collect())
+    }
+
+    /// The hosts that between them see all of the cell's archive.
+    pub(crate) fn archive_keepers(&self) -> Vec<NodeInfo> {
+        match self.host().is_ok_and(|host| host.archive.store().is_folder()) {
+            true => self.own_hosts(),
+            false => vec![self.info.clone()],
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! Issues passes. A pass is a signed ticket, and the list of edges at which to present it.
+
+use crate::cell::admission::{RequestId, Watched};
+use crate::matches::edge_list::edges;
+use crate::matches::overflow::{Sharing, cells_to_ask};
+use crate::matches::{Inspect, unless_cut_off};
+use crate::{Error, Node, Result};
+use futures_util::future::join_all;
+use ironfield_core_host::OrderError;
+use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes, Phase};
+use ironfield_protocol::limits::spectator_packets_per_s;
+use ironfield_protocol::ticket::{Grant, Ticket};
+use ironfield_protocol::{EdgeAddress, EdgeOrder, MatchId, PassGeneration, Seat, SeatResult};
+use ironfield_server_membership::Stage;
+use ironfield_server_net::clock;
+use serde::Deserialize;
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Mutex;
+use std::time::Duration;
+use tokio::time::timeout;
+
+const LIFETIME_DEFAULT_S: u32 = 12 * 3600;
+const LIFETIME_MAX_S: u32 = 7 * 24 * 3600;
+const SPECTATORS_PER_REQUEST_MAX: u32 = 1000;
+const CACHES_MAX: usize = 16;
+const CACHE_URL_BYTES_MAX: usize = 1024;
+
+/// Another cell that takes longer than this to admit spectators gets none of them.
+const OVERFLOW_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The most matches whose audiences one node keeps count of.
+const AUDIENCES_MAX: usize = 65_536;
+
+/// The body of `POST /v1/matches/{id}/broadcast`.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BroadcastRequest {
+    caches: Vec<String>,
+    ticket_ttl_s: Option<u32>,
+}
+
+/// How many spectators' passes this node has issued for each match.
+#[derive(Default)]
+pub struct Audiences(Mutex<HashMap<MatchId, u32>>);
+
+impl Audiences {
+    fn of(&self, id: MatchId) -> u32 {
+        self.0.lock().unwrap().get(&id).copied().unwrap_or(0)
+    }
+
+    fn grow(&self, id: MatchId, by: u32) {
+        let mut audiences = self.0.lock().unwrap();
+        if audiences.len() >= AUDIENCES_MAX {
+            // The counts are halved until half of the matches drop out. Only large audiences
+            // matter, and they survive that.
+            while audiences.len() >= AUDIENCES_MAX / 2 {
+                audiences.values_mut().for_each(|count| *count /= 2);
+                audiences.retain(|_, count| *count > 0);
+            }
+        }
+        let count = audiences.entry(id).or_default();
+        *count = count.saturating_add(by);
+    }
+}
+
+/// Checks the `ticket_ttl_s` of a request, and fills in the default.
+pub fn lifetime(ticket_ttl_s: Option<u32>) -> Result<Duration> {
+    match ticket_ttl_s.unwrap_or(LIFETIME_DEFAULT_S) {
+        seconds @ 1..=LIFETIME_MAX_S => Ok(Duration::from_secs(seconds.into())),
+        _ => Err(Error::bad_request(format_args!(
+            "`ticket_ttl_s` must be from 1 to {LIFETIME_MAX_S}"
+        ))),
+    }
+}
+
+/// Checks a cache's URL, and spells it so that a path can follow.
+fn cache_url(text: &str) -> Result<String> {
+    let is_usable = |url: &reqwest::Url| {
+        ["http", "https"].contains(&url.scheme())
+            && url.as_str().len() <= CACHE_URL_BYTES_MAX
+            && !url.authority().contains('@')
+            && url.query().or(url.fragment()).is_none()
+    };
+    let url = text.parse().ok().filter(is_usable).ok_or_else(|| {
+        Error::bad_request(format_args!(
+            "each of `caches` must be a URL like https://cdn.example.com, of up to {CACHE_URL_BYTES_MAX} \
+             bytes, with no login, query or fragment"
+        ))
+    })?;
+    Ok(url.as_str().trim_end_matches('/').to_owned())
+}
+
+/// A seat's part of a match's result. A status from an older server has none.
+pub fn seat_result(status: &MatchStatus, seat: Seat) -> Option<&SeatResult> {
+    status.result.as_ref()?.seats.get(seat.index())
+}
+
+/// The generation of a seat's valid passes.
+pub fn generation(status: &MatchStatus, seat: Seat) -> PassGeneration {
+    seat_result(status, seat).map(|it| it.pass_generation).unwrap_or_default()
+}
+
+impl Node {
+    pub(crate) async fn passes(&self, id: MatchId, request: PassRequest) -> Result<Passes> {
+        let lifetime = lifetime(request.ticket_ttl_s)?;
+        if request.spectators > SPECTATORS_PER_REQUEST_MAX {
+            let most = SPECTATORS_PER_REQUEST_MAX;
+            return Err(Error::bad_request(format_args!("ask for {most} `spectators` at most")));
+        }
+        if request.seat.is_none() && request.spectators == 0 {
+            return Err(Error::bad_request("ask for a `seat`, for `spectators`, or for both"));
+        }
+        let status =
+            self.call_cell(self.cell_to_read(id), &Inspect(id)).await.and_then(unless_cut_off)?;
+        // After a power cut, the player would pass for proof that backups have undone the loading.
+        if request.seat.is_some() && status.room.phase == Phase::Loading {
+            return Err(Error::conflict("the match is still loading"));
+        }
+        if status.replicas.is_empty() {
+            return Err(Error::conflict("the match has gone to the archive; fetch its replay"));
+        }
+        if request.seat.is_some_and(|seat| seat.0 >= status.spec.seats) {
+            let seats = status.spec.seats;
+            return Err(Error::bad_request(format_args!(
+                "`seat`: the match has {seats} seats, from 0"
+            )));
+        }
+        if request.seat.and_then(|seat| seat_result(&status, seat)).is_some_and(|it| it.removed) {
+            return Err(Error::conflict("an official has removed that seat from the match"));
+        }
+        if let Some(seat) =
+            request.seat.filter(|&it| seat_result(&status, it).is_some_and(|it| it.open))
+        {
+            return Err(Error::conflict(OrderError::SeatOpen(seat)));
+        }
+        let seat = request.seat.map(|seat| (seat, generation(&status, seat)));
+        let mut passes = self.seat_passes(&status, seat, lifetime).await?;
+        if request.spectators > 0 {
+            let issued = self.audiences.of(id).saturating_add(request.spectators);
+            let audience = issued.max(request.audience);
+            passes.extend(self.view_passes(&status, request.spectators, audience, lifetime).await?);
+            self.audiences.grow(id, request.spectators);
+        }
+        Ok(Passes { passes })
+    }
+
+    /// The one pass for all viewers of a match's broadcast.
+    pub(crate) async fn broadcast_pass(
+        &self,
+        match_id: MatchId,
+        request: BroadcastRequest,
+    ) -> Result<Pass> {
+        let lifetime = lifetime(request.ticket_ttl_s)?;
+        if !(1..=CACHES_MAX).contains(&request.caches.len()) {
+            return Err(Error::bad_request(format_args!(
+                "`caches` must list 1 to {CACHES_MAX} URLs at which viewers reach this API through a cache"
+            )));
+        }
+        let caches = request.caches.iter().map(|it| cache_url(it)).collect::<Result<_>>()?;
+        self.call_cell(self.cell_to_read(match_id), &Inspect(match_id)).await?;
+        let (keys, now) = (self.keys.tickets(), clock::unix_s());
+        let ticket = ironfield_core_origin::ticket(&keys, match_id, now, lifetime);
+        Ok(Pass { match_id, seat: None, occupancy: None, ticket, edges: vec![], caches })
+    }
+
+    pub(crate) async fn seat_passes(
+        &self,
+        status: &MatchStatus,
+        seats: impl IntoIterator<Item = (Seat, PassGeneration)>,
+        lifetime: Duration,
+    ) -> Result<Vec<Pass>> {
+        let members = self.members_for_players_of(status).await?;
+        let edges = edges(&members, status.leader, EdgeOrder::for_players_of(status.id));
+        let pass = |(seat, generation)| {
+            self.pass(status, Grant::Seat(seat), generation, lifetime, edges.clone())
+        };
+        Ok(seats.into_iter().map(pass).collect())
+    }
+
+    async fn view_passes(
+        &self,
+        status: &MatchStatus,
+        count: u32,
+        audience: u32,
+        lifetime: Duration,
+    ) -> Result<Vec<Pass>> {
+        let id = status.id;
+        let members = self.members(self.cell_to_read(id)).await?;
+        let others = {
+            let view = self.membership.view();
+            let mut cells = view.cells();
+            cells.retain(|&it| {
+                *view.stage(it) == Stage::Open
+                    && view.region(it) == view.region(id.cell())
+                    && !self.is_unreachable(&view, it)
+            });
+            cells_to_ask(id, cells, &members, audience)
+        };
+        self.wanted_cells.want(&others).await;
+        let cached = |cell| self.membership.view().members_of_other_cell(cell);
+        let others: Vec<_> = others.into_iter().filter_map(cached).collect();
+        let mut sharing = Sharing::new(id, &members, &others, audience);
+        let (request, asked) = (RequestId::random(), Mutex::new(BTreeSet::new()));
+        let packets_per_s = spectator_packets_per_s(status.spec.seats, status.spec.turn_hz);
+        let watched = Watched { id, packets_per_s, lifetime_s: lifetime.as_secs() as u32 };
+        let admit = async |cell, count| {
+            asked.lock().unwrap().insert(cell);
+            let decision = self.admit_spectators(cell, count, watched, request);
+            if cell == id.cell() {
+                return decision.await;
+            }
+            timeout(OVERFLOW_TIMEOUT, decision).await.map_err(Error::unavailable)?
+        };
+        let pass = |edges| {
+            let grant = Grant::View { serial: fastrand::u64(..) };
+            self.pass(status, grant, PassGeneration::default(), lifetime, edges)
+        };
+        let placed = sharing.place(count, admit).await;
+        if placed.is_err() {
+            let asked = asked.into_inner().unwrap().into_iter();
+            join_all(asked.map(|cell| self.release(cell, request))).await;
+        }
+        let placed = placed.map_err(|why| {
+            Error::overloaded(format_args!(
+                "{why}. Any number can watch in chunks through a cache: POST /v1/matches/{id}/broadcast"
+            ))
+        });
+        Ok(placed?.into_iter().map(pass).collect())
+    }
+
+    fn pass(
+        &self,
+        status: &MatchStatus,
+        grant: Grant,
+        generation: PassGeneration,
+        lifetime: Duration,
+        edges: Vec<EdgeAddress>,
+    ) -> Pass {
+        let expires_unix_s = clock::unix_s() + lifetime.as_secs();
+        let ticket = Ticket { match_id: status.id, grant, expires_unix_s, generation };
+        let seat = match grant {
+            Grant::Seat(seat) => Some(seat),
+            Grant::View { .. } => None,
+        };
+        let ticket = self.keys.tickets().sign_for(&ticket, status.room.needs_version_2);
+        let result = seat.and_then(|it| seat_result(status, it));
+        let present = result.filter(|it| it.pass_generation == generation);
+        let occupancy = present.map(|it| it.occupants.len().saturating_sub(1) as u32);
+        Pass { match_id: status.id, seat, occupancy, ticket, edges, caches: vec![] }
+    }
+}

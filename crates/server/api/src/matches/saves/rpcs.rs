@@ -1,0 +1,161 @@
+//! What a fork asks of its parent's cell, and of its own.
+
+use crate::matches::archive::failed;
+use crate::matches::replays::assemble;
+use crate::matches::results::Survey;
+use crate::rpc::Rpc;
+use crate::rpc::leader::unexpected;
+use crate::rpc::transfer::Transfer;
+use crate::{Error, Node, Result};
+use ironfield_core_host::{Call, Reply, SaveCall};
+use ironfield_protocol::api::{ProblemCode, Relative};
+use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::{MatchId, NodeId, TurnNumber};
+use ironfield_server_archive::{Blob, Lookup, Name, SnapshotFile};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// Fails unless the cell of the host that is asked uses format 2.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct EnsureUpgraded;
+
+impl Rpc for EnsureUpgraded {
+    const NAME: &str = "ensure-upgraded";
+    const SINCE: Format = Format(2);
+    type Response = Needs<2>;
+
+    fn needs(&self) -> Format {
+        Self::SINCE
+    }
+
+    async fn handle(self, node: &Node) -> Result<Needs<2>> {
+        let needs = Needs::met_by(Format::NEWEST).ok_or_else(unexpected)?;
+        let Reply::Done = node.host()?.core.call(Call::MaySave(needs)).await? else {
+            return Err(unexpected());
+        };
+        Ok(needs)
+    }
+}
+
+/// Asks the leader of a live match for a replay of its first `turns`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AssembleSoFar {
+    pub id: MatchId,
+    pub leader: NodeId,
+    pub turns: TurnNumber,
+}
+
+impl Transfer for AssembleSoFar {
+    const NAME: &str = "assemble-so-far";
+    const SINCE: Format = Format(2);
+
+    async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
+        let leader = node.own_host(self.leader).ok_or_else(unexpected)?;
+        if !node.is_me(&leader) {
+            return node.transfer_at(&node.target(&leader)?, &self, None).await;
+        }
+        let call = Call::Save(EnsureUpgraded.handle(node).await?, self.id, SaveCall::Recording);
+        // The match may have gone to the archive just now, where a retry will find it.
+        assemble(node, call, self.turns).await.map_err(|error| match error.code() {
+            ProblemCode::NotFound => Error::unavailable("the match has just left its replicas"),
+            _ => error,
+        })
+    }
+}
+
+/// Asks a host for the file of a match's snapshot. There is none if that has expired.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetSnapshot(pub MatchId, pub TurnNumber);
+
+impl Transfer for GetSnapshot {
+    const NAME: &str = "get-snapshot";
+    const SINCE: Format = Format(2);
+
+    async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
+        match node.host()?.archive.find_safe(node, Name::of_snapshot(self.0, self.1)).await {
+            Lookup::Unreadable => Err(Error::unavailable(format_args!(
+                "the snapshot of turn {} is damaged, or in a part of the archive that is out of reach",
+                self.1
+            ))),
+            lookup => Ok(lookup.found()),
+        }
+    }
+}
+
+/// Has a host of a fork's cell archive the file of its parent's snapshot as the fork's own.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PutSnapshot {
+    pub parent: MatchId,
+    pub turn: TurnNumber,
+    pub fork: MatchId,
+}
+
+impl Transfer for PutSnapshot {
+    const NAME: &str = "put-snapshot";
+    const SINCE: Format = Format(2);
+
+    async fn handle(self, node: &Node, file: Option<Blob>) -> Result<Option<Blob>> {
+        let name = Name::of_snapshot(self.parent, self.turn);
+        let file = SnapshotFile::read(name, file.ok_or_else(unexpected)?).await.map_err(failed)?;
+        let copy = SnapshotFile { id: self.fork, ..file };
+        node.host()?.archive.add_snapshot(copy).await.map_err(failed)?;
+        Ok(None)
+    }
+}
+
+/// Has a host note in the archive that a match has this fork.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AddFork(pub MatchId, pub Relative);
+
+impl Rpc for AddFork {
+    const NAME: &str = "add-fork";
+    const SINCE: Format = Format(2);
+    type Response = ();
+
+    async fn handle(self, node: &Node) -> Result<()> {
+        node.host()?.archive.add_fork(self.0, self.1).await.map_err(failed)
+    }
+}
+
+/// Asks a host for all the forks of a match of its cell.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ListForks(pub MatchId);
+
+impl Rpc for ListForks {
+    const NAME: &str = "list-forks";
+    const SINCE: Format = Format(2);
+    type Response = Vec<Relative>;
+
+    async fn handle(self, node: &Node) -> Result<Vec<Relative>> {
+        // A fork's note is kept as a batch of the feed is, so the same hosts must be heard.
+        let mut survey = Survey::take(node, vec![], &Default::default()).await;
+        let (mut keepers, mut forks) = (node.archive_keepers(), BTreeSet::new());
+        keepers.retain(|host| !survey.silent.contains(&host.id));
+        let answers = node.call_each(&keepers, &OwnForks(self.0)).await;
+        let is_any_heard = answers.iter().any(Result::is_ok);
+        for (host, answer) in keepers.iter().zip(answers) {
+            match answer {
+                Ok(own) => forks.extend(own),
+                Err(_) => survey.silent.push(host.id),
+            }
+        }
+        if !is_any_heard || survey.ensure_is_whole(node).await.is_err() {
+            return Err(Error::unavailable("part of the archive is out of reach"));
+        }
+        Ok(forks.into_iter().collect())
+    }
+}
+
+/// Asks a host for those that its own store has.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct OwnForks(MatchId);
+
+impl Rpc for OwnForks {
+    const NAME: &str = "archive-forks";
+    const SINCE: Format = Format(2);
+    type Response = Vec<Relative>;
+
+    async fn handle(self, node: &Node) -> Result<Vec<Relative>> {
+        node.host()?.archive.store().forks(self.0).await.map_err(failed)
+    }
+}
