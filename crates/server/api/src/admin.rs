@@ -15,7 +15,7 @@ use crate::cell::health::{CheckHealth, Evidence, listed};
 use crate::rpc::leader::AtCore;
 use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
 use crate::{Error, Node, Result};
-use ironfield_core_host::{Call, Overview, Refusal, Reply};
+use ironfield_core_host::{Call, Overview, Refusal};
 use ironfield_protocol::api::Cluster;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, GroupId, NodeId};
@@ -224,16 +224,6 @@ async fn add(node: &Node, url: &str) -> Result<()> {
         Introduction::NoRoom => Err(nothing_changed("the cell is full; remove its dead nodes")),
         Introduction::AlreadyKnown(id) => {
             Err(nothing_changed(format_args!("node {id} is already a member")))
-        }
-    }
-}
-
-impl Node {
-    /// The cell as this host's core sees it.
-    pub(crate) async fn overview(&self) -> Result<Overview> {
-        match AtCore(Call::Overview).handle(self).await?? {
-            Reply::Overview(overview) => Ok(overview),
-            _ => Err(crate::rpc::leader::unexpected()),
         }
     }
 }

@@ -4,5 +4,6 @@ pub mod admission;
 pub mod cell_records;
 pub mod cluster;
 pub mod gateways;
+mod gossip;
 pub mod health;
 pub mod telemetry;

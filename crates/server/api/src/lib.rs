@@ -195,6 +195,11 @@ impl Node {
         }
     }
 
+    /// Whether this node is draining, or is asking whether it may.
+    fn is_leaving(&self) -> bool {
+        self.drains_asked.load(Ordering::SeqCst) > 0 || self.is_draining()
+    }
+
     fn is_draining(&self) -> bool {
         self.draining.load(Ordering::Relaxed)
     }

@@ -19,6 +19,7 @@ pub mod leader;
 pub mod members;
 mod reach;
 pub mod resolver;
+pub mod resource;
 pub mod roll_call;
 pub mod transfer;
 pub mod wanted_cells;
@@ -38,6 +39,9 @@ use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
+
+/// A node offers this ALPN protocol beside `h2`. It is never chosen.
+pub const NODE_PROTOCOL: &[u8] = b"ironfield-node";
 
 /// How long a request may wait for a leader. A failover takes at most 2 s, and a second one may
 /// follow the first.
@@ -124,7 +128,7 @@ impl PeerClient {
             return Ok(client.clone());
         }
         let mut tls = (*keys.api_client_tls()).clone();
-        tls.alpn_protocols = vec![b"h2".into(), crate::http::NODE_PROTOCOL.into()];
+        tls.alpn_protocols = vec![b"h2".into(), NODE_PROTOCOL.into()];
         let client = reqwest::Client::builder()
             .tls_backend_preconfigured(tls)
             .no_proxy()

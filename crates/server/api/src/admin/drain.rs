@@ -127,11 +127,6 @@ impl Rpc for Drain {
 }
 
 impl Node {
-    /// Whether this node is draining, or is asking whether it may.
-    pub(crate) fn is_leaving(&self) -> bool {
-        self.drains_asked.load(Ordering::SeqCst) > 0 || self.is_draining()
-    }
-
     /// Drains this node because its process was told to stop, which cannot be refused.
     pub async fn prepare_to_stop(&self) -> Result<()> {
         if self.host.is_none() {

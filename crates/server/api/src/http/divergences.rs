@@ -2,8 +2,8 @@
 
 use super::Shared;
 use super::extract::{Nothing, Query};
-use super::key_shares::Resource;
 use crate::matches::replays::ReplayFile;
+use crate::rpc::resource::Resource;
 use crate::{Error, Result};
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};

@@ -2,11 +2,12 @@
 
 use super::Shared;
 use super::connection::Caller;
-use super::key_shares::{KeyShares, Resource, Slot};
+use super::key_shares::{KeyShares, Slot};
 use super::pace::Pace;
 use super::readiness::Readiness;
 use super::unsent::Unsent;
 use crate::rpc::envelope::SERVED_KEY;
+use crate::rpc::resource::Resource;
 use crate::{Error, Result};
 use axum::Extension;
 use axum::body::{Body, HttpBody};

@@ -3,9 +3,10 @@
 
 use super::pace::Pace;
 use super::unsent::Unsent;
+use crate::rpc::resource::Resource;
 use crate::{Error, Result};
 use ironfield_server_net::keys::KeyName;
-use ironfield_server_net::{Descriptors, Share, Shares};
+use ironfield_server_net::{Share, Shares};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
@@ -14,69 +15,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// How long a request waits for a slot. After that, a refusal is
 /// more use to the caller than more waiting.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// The things of which each key has a limited number.
-#[derive(Clone, Copy)]
-pub enum Resource {
-    Connection,
-    /// An open stream of HTTP/2, beyond the few that every connection may have.
-    Stream,
-    Request,
-    /// A call that is waiting at this host's core, for a request that came in at any node.
-    CoreCall,
-    /// The same for a call that this host has sent on to another's core.
-    ForwardedCall,
-    /// A question that this host is putting to every other, as for a listing.
-    Survey,
-    /// A search that this node is putting to the cells.
-    Search,
-    /// A read of the feed that may wait for news.
-    Wait,
-    Upload,
-    Download,
-    /// An audit line about a request that was refused.
-    RefusalLine,
-}
-
-impl Resource {
-    const ALL: [Resource; 11] = {
-        use Resource::*;
-        [
-            Connection,
-            Stream,
-            Request,
-            CoreCall,
-            ForwardedCall,
-            Survey,
-            Search,
-            Wait,
-            Upload,
-            Download,
-            RefusalLine,
-        ]
-    };
-
-    fn max_for_one_key(self) -> usize {
-        match self {
-            // Half of the connections are for callers that have shown no key. A key of each scope
-            // takes an eighth, which leaves an eighth for other nodes.
-            Resource::Connection => Descriptors::shares().api / 8,
-            Resource::Stream => 4096,
-            Resource::Request => 512,
-            // A core takes 2,048 in all.
-            Resource::CoreCall => 512,
-            // A connection between two nodes carries 1,024 at once, and the rest wait in one queue.
-            Resource::ForwardedCall | Resource::Wait => 256,
-            Resource::Survey | Resource::Search => 32,
-            // Each takes about 4 MiB of memory, and as much disk as its size. One that was compressed
-            // with a larger Zstandard window needs that much memory too, up to 128 MiB.
-            Resource::Upload => 4,
-            // Each takes about 4 MiB of memory, and at most as much disk as its size.
-            Resource::Download => 16,
-            Resource::RefusalLine => 100,
-        }
-    }
-}
 
 /// One key's share: a semaphore for each [`Resource`], and its part of the thread's time.
 struct Allowance {

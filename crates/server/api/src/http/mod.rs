@@ -21,9 +21,7 @@ mod unsent;
 pub use audit::{AUDIT_TARGET, Audit, AuditWriter};
 pub use connection::serve;
 pub use guard::Limits;
-pub(crate) use key_shares::Resource;
 pub use scopes::forbidden;
-pub use tls::NODE_PROTOCOL;
 
 use crate::admin::removal;
 use crate::matches::archive::peers;

@@ -2,7 +2,7 @@
 
 use super::audit::Line;
 use super::connection::Caller;
-use super::key_shares::Resource;
+use crate::rpc::resource::Resource;
 use crate::{Error, Node};
 use axum::extract::{Request, State};
 use axum::http::StatusCode;

@@ -10,8 +10,8 @@
 
 use super::connection::Caller;
 use super::download::STALL_TIMEOUT;
-use super::key_shares::Resource;
 use crate::Node;
+use crate::rpc::resource::Resource;
 use futures_util::FutureExt;
 use hyper::rt::Executor;
 use std::cell::Cell;

@@ -4,6 +4,7 @@
 //! could keep. Only a caller that says that it is a node is asked for one, since a browser would
 //! put the question to its user.
 
+use crate::rpc::NODE_PROTOCOL;
 use ironfield_server_net::Keys;
 use ironfield_server_net::keys::NodeCertificate;
 use rustls::ServerConfig;
@@ -15,9 +16,6 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
-
-/// A node offers this ALPN protocol beside `h2`. It is never chosen.
-pub const NODE_PROTOCOL: &[u8] = b"ironfield-node";
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 

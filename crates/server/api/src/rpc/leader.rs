@@ -1,10 +1,10 @@
 //! Routes a call for a host's core to the leader of the group that it concerns, and waits out a
 //! failover if need be.
 
-use crate::http::Resource;
+use crate::rpc::resource::Resource;
 use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
 use crate::{Error, Node, Result};
-use ironfield_core_host::{Call, Refusal, Reply};
+use ironfield_core_host::{Call, Overview, Refusal, Reply};
 use ironfield_protocol::api::{MatchStatus, ProblemCode};
 use ironfield_protocol::{GroupId, MatchId, NodeId, NodeInfo, frame};
 use ironfield_server_membership::Stage;
@@ -164,6 +164,24 @@ impl Node {
             self.own_hosts().into_iter().filter(|host| !self.membership.liveness().suspects(host));
         let other = (attempt > 0).then(|| fastrand::choice(others.collect::<Vec<_>>()));
         other.flatten().unwrap_or_else(|| self.info.clone())
+    }
+}
+
+impl Node {
+    /// The cell as this host's core sees it.
+    pub(crate) async fn overview(&self) -> Result<Overview> {
+        match AtCore(Call::Overview).handle(self).await?? {
+            Reply::Overview(overview) => Ok(overview),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// The hosts whose loss an operator has accepted.
+    pub(crate) async fn lost_hosts(&self) -> Result<Vec<NodeId>> {
+        let Reply::Overview(overview) = self.host()?.core.call(Call::Overview).await? else {
+            return Err(unexpected());
+        };
+        Ok(overview.hosts.iter().filter(|host| host.lost).map(|host| host.id).collect())
     }
 }
 

@@ -1,15 +1,14 @@
 //! Connects the node's [`Membership`](ironfield_server_membership::Membership) to the API, which
-//! carries its gossip and its lookups of other cells.
+//! carries its lookups of other cells.
 
 use crate::rpc::Rpc;
-use crate::rpc::envelope::Target;
 use crate::{Error, Node, Result};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use ironfield_protocol::api::MatchStatus;
-use ironfield_protocol::{CellId, Identity, MatchId, NodeId, NodeInfo};
-use ironfield_server_membership::gossip::{Gossip, GossipReply, LocalNode};
-use ironfield_server_membership::{Load, Member, RunId, Status};
+use ironfield_protocol::{CellId, MatchId, NodeId, NodeInfo};
+use ironfield_server_membership::gossip::LocalNode;
+use ironfield_server_membership::{Member, RunId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -168,36 +167,6 @@ async fn keep_looking_up<F: Future>(
                 lookups.extend(due.map(|cell| look_up(cell).map(move |_| cell)));
             }
         }
-    }
-}
-
-impl LocalNode for Node {
-    type Error = Error;
-
-    fn status(&self) -> Status {
-        Status { serving: self.is_serving(), edge_threads: self.edge.threads() }
-    }
-
-    fn load(&self) -> Load {
-        self.own_load()
-    }
-
-    async fn send(&self, url: &str, meant: Identity, gossip: &Gossip) -> Result<GossipReply> {
-        self.call_at(&Target::new(url.into(), meant), gossip).await
-    }
-}
-
-impl Rpc for Gossip {
-    const NAME: &str = "greet";
-    type Response = GossipReply;
-
-    /// In format 1 a cell's record would pass for confirmed, and lack its regions.
-    fn is_shown(&self) -> bool {
-        true
-    }
-
-    async fn handle(self, node: &Node) -> Result<GossipReply> {
-        Ok(node.membership.on_gossip(node, self))
     }
 }
 

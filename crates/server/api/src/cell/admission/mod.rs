@@ -47,9 +47,6 @@ const COORDINATOR_TIMEOUT: Duration = Duration::from_millis(250);
 /// How long a refusal waits for a cell to give back the room that its request had taken.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// How often a host looks whether one of the matches that have unused passes is over.
-const CHECK_PASSES_EVERY: Duration = Duration::from_secs(1);
-
 /// The cores that this process may use, given its affinity and its container's quota.
 static CORES: LazyLock<u64> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64));
@@ -191,19 +188,6 @@ impl Node {
     ) -> Result<()> {
         let (demand, watched) = (Demand::Spectators(count), Some(watched));
         self.reserve(cell, Reserve { demand, watched, request, is_forwarded: false }).await
-    }
-
-    /// Stops expecting the spectators of matches that are over.
-    pub(crate) async fn keep_releasing_passes(&self) {
-        loop {
-            tokio::time::sleep(CHECK_PASSES_EVERY).await;
-            let next = self.reservations.lock().unwrap().passes.next_to_check(Instant::now());
-            let Some(id) = next else { continue };
-            let status = self.status_unless_gone(id).await;
-            if status.is_ok_and(|it| it.is_none_or(|status| status.room.phase.is_over())) {
-                self.reservations.lock().unwrap().passes.release_match(id);
-            }
-        }
     }
 
     async fn reserve(&self, cell: CellId, reserve: Reserve) -> Result<()> {

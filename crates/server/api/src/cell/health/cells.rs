@@ -1,8 +1,8 @@
 //! The health and room of every cell, in one answer.
 
 use super::{Evidence, Problem, ProblemName, texts_and_names, zones};
-use crate::http::Resource;
 use crate::rpc::Rpc;
+use crate::rpc::resource::Resource;
 use crate::{Node, Result};
 use futures_util::future::{join_all, try_join};
 use ironfield_protocol::CellId;

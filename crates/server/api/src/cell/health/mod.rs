@@ -25,8 +25,8 @@ pub use ironfield_core_host::listed;
 pub use problem::{Problem, ProblemName};
 pub use report::{GetReport, NodeReport};
 
-use crate::http::Resource;
 use crate::rpc::Rpc;
+use crate::rpc::resource::Resource;
 use crate::{Node, Result};
 use futures_util::future::join_all;
 use ironfield_core_host::Overview;

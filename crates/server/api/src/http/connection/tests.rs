@@ -1,5 +1,6 @@
 use super::*;
-use crate::http::key_shares::{KeyShares, Resource};
+use crate::http::key_shares::KeyShares;
+use crate::rpc::resource::Resource;
 use futures_util::FutureExt;
 
 #[tokio::test]

@@ -9,10 +9,10 @@ use crate::matches::search::rpcs::ArchivedStatus;
 use crate::rpc::FAILOVER_TIMEOUT;
 use crate::rpc::leader::AtLeader;
 use crate::{Error, Node, Result};
-use ironfield_core_host::{Call, Refusal, Reply, SaveCall};
+use ironfield_core_host::{Call, Refusal, SaveCall};
 use ironfield_protocol::api::{MatchStatus, ProblemCode};
 use ironfield_protocol::format::Needs;
-use ironfield_protocol::{MatchId, NodeId, NodeInfo};
+use ironfield_protocol::{MatchId, NodeInfo};
 use ironfield_server_archive::{Blob, Lookup, Part};
 use std::time::Instant;
 
@@ -92,14 +92,6 @@ impl Node {
             Err(NoSuchMatch | Archived | Sealed(_) | MayBeLost(_)) => Ok(false),
             Err(other) => Err(other.into()),
         }
-    }
-
-    /// The hosts whose loss an operator has accepted. Their folders count as empty.
-    pub(crate) async fn lost_hosts(&self) -> Result<Vec<NodeId>> {
-        let Reply::Overview(overview) = self.host()?.core.call(Call::Overview).await? else {
-            return Err(crate::rpc::leader::unexpected());
-        };
-        Ok(overview.hosts.iter().filter(|host| host.lost).map(|host| host.id).collect())
     }
 
     /// The hosts that between them see all of the cell's archive.

@@ -2,9 +2,9 @@
 
 use super::cursor::Cursor;
 use crate::cell::health::GetReport;
-use crate::http::Resource;
 use crate::matches::archive::failed;
 use crate::rpc::Rpc;
+use crate::rpc::resource::Resource;
 use crate::rpc::roll_call::KnownHosts;
 use crate::{Error, Node, Result};
 use bytes::Bytes;

@@ -1,7 +1,7 @@
 //! Answers a reader at whichever node it has asked: waits for news, and narrows the page to its search.
 
 use super::ReadResults;
-use crate::http::Resource;
+use crate::rpc::resource::Resource;
 use crate::{Error, Node, Result};
 use bytes::Bytes;
 use ironfield_core_search::{Text, players_of};

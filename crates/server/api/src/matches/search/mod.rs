@@ -7,8 +7,8 @@ pub mod rpcs;
 
 pub use query::SearchQuery;
 
-use crate::http::Resource;
 use crate::matches::Inspect;
+use crate::rpc::resource::Resource;
 use crate::{Error, Node, Result};
 use futures_util::future::try_join;
 use futures_util::{StreamExt, stream};

@@ -1,10 +1,10 @@
 //! What a search asks of a cell, and of each of its hosts.
 
-use crate::http::Resource;
 use crate::matches::archived_status;
 use crate::matches::results::Survey;
 use crate::rpc::Rpc;
 use crate::rpc::leader::{AtCore, unexpected};
+use crate::rpc::resource::Resource;
 use crate::rpc::roll_call::KnownHosts;
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
