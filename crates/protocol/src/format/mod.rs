@@ -76,7 +76,7 @@ impl Format {
     /// The oldest format.
     pub const FIRST: Format = Format(1);
     /// The newest format that this build speaks.
-    pub const NEWEST: Format = Format(3);
+    pub const NEWEST: Format = Format(4);
 
     /// A made-up successor of the newest format, with a command and a checkpoint field of its
     /// own. Only tests speak it, so that one build can rehearse a whole upgrade.
