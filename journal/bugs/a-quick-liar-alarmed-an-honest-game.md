@@ -1,6 +1,6 @@
 # A quick liar alarmed an honest game
 
-**State:** fixed for ties, and open for very late reports. **Found by:** a review.
+**State:** fixed. **Found by:** a review.
 
 ## How it showed
 
@@ -12,15 +12,18 @@ The SDKs waited for the other seats only if the game was [outnumbered](two-quick
 
 ## Fix
 
-They also wait in a tie, if the seats that are not listed could give the game a majority. A game that still waits when the match ends is told then, where it used to hear nothing.
+The first fix also waited in a tie, for 25 turns. That left the alarm for a game whose backers were later still. We argued that no rule could be right, because the game sees
+the same when those seats have hung and it is itself wrong, and must then be told within 40 turns. The mistake was to have one notice for two facts.
 
-The wait still ends after 25 turns. Until a silent seat speaks, a game sees the same if that seat has hung and the game itself is wrong. P17 (divergence flagged) says that its player must then be told within 40 turns.
-So no rule is right in both cases.
+The timer is gone. `Disputed` comes at once, and says only that the hashes differ. `OutOfSync` comes once a majority of the seats in play contradicts the game, or none is left to report.
+The SDKs follow `Started`, `Joined`, `Left` and `Dropped` to know who is in play. The final hashes are judged in the same way.
+
+A strict majority alone was considered. No game in a duel would then ever get `OutOfSync`, and the guide tells games to show that notice.
 
 ## Test
 
-`a_quick_liar_that_ties_with_a_game_does_not_alarm_it`, and its twin in `web/test/playback.test.ts`. `a_quick_liar_does_not_alarm_a_game_whose_backers_are_very_late` is expected to fail.
+`a_quick_liar_does_not_alarm_a_game_whose_backers_are_very_late`, `seats_that_are_out_of_play_are_not_waited_for` and `two_false_final_hashes_of_five_put_no_game_out_of_sync`, and their twins in `web/test`.
 
 ## Cost
 
-In a true tie beside seats that have left, `OutOfSync` comes 25 turns after the flag, since a game that began from a snapshot cannot know who is in play.
+A game that began from a snapshot does not know who had gone before it. In a true tie beside such seats it gets only `Disputed`.

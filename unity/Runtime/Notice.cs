@@ -23,7 +23,7 @@ namespace Ironfield
         SnapshotRejected,
         /// <summary>The state after turn <c>Number</c> is too large to be a snapshot.</summary>
         StateTooLarge,
-        /// <summary>The hash after turn <c>Number</c> differs from a player's, and has no majority.</summary>
+        /// <summary>Most seats in play contradict the hash after turn <c>Number</c>, or all have reported and are evenly split.</summary>
         OutOfSync,
         /// <summary>The last turn has been played, or this client has left.</summary>
         Ended,
@@ -37,6 +37,8 @@ namespace Ironfield
         Suspended,
         /// <summary>Follows <c>OutOfSync</c> if a majority has another hash. Play on: the client will load their world, and give <c>CaughtUp</c>.</summary>
         Resyncing,
+        /// <summary>Some seats contradict the hash after turn <c>Number</c>, and others have yet to report. Play on.</summary>
+        Disputed,
     }
 
     /// <summary>News for the game's user interface.</summary>

@@ -26,7 +26,7 @@ test("a player is outvoted only if the flag has it in its minority", () => {
 
 test("a majority of those who have reported so far puts no game out of sync", () => {
   const desync = (minority: number[]) => {
-    const [playback, spec] = [new Playback(), { hashEveryTurns: 10 } as MatchSpec];
+    const [playback, spec] = [new Playback(), { seats: 5, hashEveryTurns: 10 } as MatchSpec];
     const hashes = [7n, 1n, 7n].map((hash, seat) => ({ seat, hash }));
     const flag = { kind: "diverged", turn: 0, minority, hashes };
     playback.begin(spec);
@@ -37,13 +37,14 @@ test("a majority of those who have reported so far puts no game out of sync", ()
   assert.deepEqual([desync([]), desync([1])?.isOutvoted], [null, true]);
 });
 
-test("an outnumbered game is told, unless later reports uphold it in time", () => {
+test("an outnumbered game is told once the silent seats have gone, unless they uphold it", () => {
+  const gone = [3, 4].map((seat) => ({ kind: "dropped", seat }));
   const desync = (later: bigint[]) => {
-    const [playback, spec] = [new Playback(), { hashEveryTurns: 10 } as MatchSpec];
+    const [playback, spec] = [new Playback(), { seats: 5, hashEveryTurns: 10 } as MatchSpec];
     const flag = (all: bigint[], minority: number[]) => [
       { kind: "diverged", turn: 0, minority, hashes: all.map((hash, seat) => ({ seat, hash })) },
     ];
-    const events = [flag([7n, 1n, 7n], []), later.length > 0 ? flag(later, [0, 2]) : []];
+    const events = [flag([7n, 1n, 7n], []), later.length > 0 ? flag(later, [0, 2]) : [], gone];
     playback.begin(spec);
     for (let number = 0; number <= 30; number++) {
       playback.push({ number, bytes: [], items: events[number] ?? [] } as unknown as Turn, 0);
@@ -70,5 +71,6 @@ test("a tie waits for the seats that could break it, and for no others", () => {
     return { kind: "diverged", turn: 0, minority, hashes };
   };
   assert.equal(isTold(3, 30, [flag([7n, 1n, 1n], [0])]), false);
-  assert.ok(isTold(3, 30) && isTold(2, 1) && isTold(3, 2, [{ kind: "ended", hashes: [] }]));
+  assert.ok(!isTold(3, 300) && !isTold(3, 2, [{ kind: "ended", hashes: [] }]));
+  assert.ok(isTold(2, 1) && isTold(3, 2, [{ kind: "dropped", seat: 2 }]));
 });

@@ -142,3 +142,21 @@ test("a slow reload is not reported as a stall of the player's line", (t) => {
     [],
   );
 });
+
+for (const [name, next, told] of [
+  ["backs the game, however late", items.diverged(0, [1n, 9n, 1n]), []],
+  ["contradicts it too", items.diverged(0, [1n, 9n, 9n]), ["out_of_sync"]],
+  ["leaves", items.left(2), ["out_of_sync"]],
+] as const) {
+  test(`a tie is only disputed until the silent seat ${name}`, (t) => {
+    const { log, newest, play } = scripted(t);
+    const edge = newest().open().welcome().turns(log.add());
+    const news = () => play("disputed", "out_of_sync").map((it) => it.kind);
+    edge.turns(log.add(items.diverged(0, [1n, 9n])));
+    assert.deepEqual(news(), ["disputed"]);
+    while (log.turns.length < 300) edge.turns(log.add());
+    assert.deepEqual(news(), []);
+    edge.turns(log.add(next));
+    assert.deepEqual(news(), told);
+  });
+}

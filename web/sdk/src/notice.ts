@@ -21,8 +21,13 @@ export type Notice =
   /** The state is over the match's `snapshotBytesMax`, so only its hash was reported. */
   | { kind: "state_too_large"; turn: number }
   /**
-   * This game's hash after `turn` differs from a player's, and is not that of a majority.
-   * In a duel or an even split there is no majority, so every player is told.
+   * Some seats contradict this game's hash after `turn`, and others that could back it have yet to
+   * report. Play on: `out_of_sync` follows only if the game turns out to have no majority.
+   */
+  | { kind: "disputed"; turn: number }
+  /**
+   * A majority of the seats in play contradicts this game's hash after `turn`. In a duel or an even
+   * split there is no majority, so every player is told once all have reported.
    */
   | { kind: "out_of_sync"; turn: number }
   /**

@@ -40,8 +40,6 @@ const BEHIND_TURNS = 10;
  * reports, which may themselves be late.
  */
 const REMEMBERED_TURNS = 128;
-/** How long a game with no majority waits for the seats that have yet to report. One that hangs never does. */
-const UNDECIDED_TURNS_MAX = 25;
 
 /** A turn for which the players' hashes differ, and this game's hash has no majority. */
 export interface Desync {
@@ -56,6 +54,15 @@ export interface Desync {
    * minority, with this game's hash, so that no seat takes over the majority's world off the record.
    */
   isOutvoted: boolean;
+}
+
+/** A turn for which some seats contradict this game, while others in play have yet to report. */
+interface Dispute {
+  turn: number;
+  /** How many seats contradict it. */
+  against: number;
+  reporters: number[];
+  isTold: boolean;
 }
 
 export class Playback {
@@ -79,8 +86,12 @@ export class Playback {
   private oldDesyncs: Desync[] = [];
   /** The turn of the last flag, if that did not outvote this game. */
   upheld: number | null = null;
-  /** A turn for which the reports so far give this game no majority, and the last turn for which it awaits the others. */
-  private undecided: { turn: number; until: number } | null = null;
+  /** The latest dispute that is still open. */
+  private dispute: Dispute | null = null;
+  /** The turn of a dispute that the game has not been told about yet. */
+  disputed: number | null = null;
+  /** The seats that the turns played show to be out of play. A snapshot hides those that went before it. */
+  private outOfPlay = new Set<number>();
   /** The last turn that held `snapshot_due`. */
   snapshotDue = -1;
   lagging: number[] = [];
@@ -164,15 +175,27 @@ export class Playback {
     this.isSuspended ||= suspends(turn);
     if (turn.number >= this.goal) {
       this.releaseOldDesync();
-      this.releaseUndecided(turn.number);
+      this.reviewDispute(spec);
     }
     return { kind: "play", turn };
   }
 
-  private releaseUndecided(played: number): void {
-    if (!this.undecided || played < this.undecided.until) return;
-    this.desync ??= { turn: this.undecided.turn, discreditsSnapshot: false, isOutvoted: false };
-    this.undecided = null;
+  /** Whether a majority contradicts the game, or nobody is left to break a tie. */
+  private isLost({ against, reporters }: Dispute, spec: MatchSpec): boolean {
+    const inPlay = everySeat(spec).filter((it) => !this.outOfPlay.has(it));
+    const voters = new Set([...reporters, ...inPlay]).size;
+    return 2 * against > voters || voters === reporters.length;
+  }
+
+  /** Tells of a new dispute, and makes it a desync once the seats that it waited for have gone. */
+  private reviewDispute(spec: MatchSpec): void {
+    const { dispute } = this;
+    if (dispute && this.isLost(dispute, spec)) {
+      this.desync ??= { turn: dispute.turn, discreditsSnapshot: false, isOutvoted: false };
+      this.dispute = null;
+    } else if (dispute && !dispute.isTold) {
+      [this.disputed, dispute.isTold] = [dispute.turn, true];
+    }
   }
 
   private releaseOldDesync(): void {
@@ -201,7 +224,12 @@ export class Playback {
     } else if (event.kind === "lagging") {
       this.lagging = [...event.seats];
     } else if (event.kind === "started") {
-      [this.oldDesyncs, this.undecided] = [[], null];
+      [this.oldDesyncs, this.dispute] = [[], null];
+      this.outOfPlay = new Set(everySeat(spec).filter((it) => !event.present.includes(it)));
+    } else if (event.kind === "joined") {
+      this.outOfPlay.delete(event.seat);
+    } else if (event.kind === "left" || event.kind === "dropped") {
+      this.outOfPlay.add(event.seat);
     } else if (event.kind === "diverged") {
       this.compare(event.turn, event.hashes, event.minority, spec, seat);
       const canWait = !(this.desync?.discreditsSnapshot && this.snapshotTurn !== null);
@@ -211,8 +239,8 @@ export class Playback {
       }
     } else if (event.kind === "ended") {
       this.releaseOldDesync();
-      this.releaseUndecided(Infinity);
       this.compare(this.ending ?? turn, event.hashes, null, spec, seat);
+      this.reviewDispute(spec);
     }
   }
 
@@ -244,21 +272,25 @@ export class Playback {
     };
     if (own === undefined) return;
     const isOutnumbered = !hasMajority(own) && votes.some(({ hash }) => hasMajority(hash));
-    const isUndecided = minority?.length === 0 && votes.some(({ hash }) => hash !== votes[0]!.hash);
+    const dispute = {
+      turn,
+      against: seats.length - backers(own).length,
+      reporters: seats,
+      isTold: this.dispute?.turn === turn && this.dispute.isTold,
+    };
+    const isLost = this.isLost(dispute, spec);
+    // The room names a minority only once a majority of the seats in play is against it.
+    const isUndecided =
+      (minority ? minority.length === 0 : !isLost) &&
+      votes.some(({ hash }) => hash !== votes[0]!.hash);
     const isOutvoted = isOutnumbered && !isUndecided;
-    // Unless second hashes are why the room sees no majority, it awaits more reports, and will flag the turn again.
-    if (isOutnumbered && !isOutvoted && !restored && votes.length === seats.length) {
-      this.undecided ??= { turn, until: this.played + UNDECIDED_TURNS_MAX };
+    const isOpen = isUndecided && !isLost && !hasMajority(own) && !restored;
+    if (!(isOutvoted || (isOpen && isOutnumbered))) this.upheld = turn;
+    if (isOpen) {
+      this.dispute = dispute;
       return;
     }
-    if (!isOutvoted) this.upheld = turn;
-    // The seats that are not listed may yet break a tie in this game's favour.
-    const mayBeBacked = 2 * (backers(own).length + spec.seats - seats.length) > spec.seats;
-    if (isUndecided && !hasMajority(own) && mayBeBacked && !restored) {
-      this.undecided ??= { turn, until: this.played + UNDECIDED_TURNS_MAX };
-      return;
-    }
-    if (this.undecided?.turn === turn) this.undecided = null;
+    if (this.dispute?.turn === turn) this.dispute = null;
     if (hasMajority(own)) this.oldDesyncs = this.oldDesyncs.filter((it) => it.turn !== turn);
     if (hasMajority(own) || votes.every(({ hash }) => hash === own)) return;
     // A rival cannot take a player's own snapshot from it by changing its word.
@@ -274,4 +306,8 @@ export class Playback {
       this.desync = { turn, discreditsSnapshot, isOutvoted: isOutvoted && isListed };
     }
   }
+}
+
+function everySeat(spec: MatchSpec): number[] {
+  return [...Array(spec.seats).keys()];
 }

@@ -250,8 +250,9 @@ export class Session {
     // The flag's own turn may ask for the world's state, or its final hash.
     if (!spec || !playback.isBetweenTurns) return;
     resync.commitToReload();
-    const { desync, upheld } = playback;
-    [playback.desync, playback.upheld] = [null, null];
+    const { desync, upheld, disputed } = playback;
+    [playback.desync, playback.upheld, playback.disputed] = [null, null, null];
+    if (disputed !== null) this.notify({ kind: "disputed", turn: disputed });
     if (resync.callOff(upheld)) this.caughtUp = false;
     if (desync) {
       const { mayReload, blamesSnapshot } = resync.judge(

@@ -90,8 +90,8 @@ typedef enum IronfieldNoticeKind {
   IRONFIELD_NOTICE_KIND_SNAPSHOT_REJECTED,
   // The state after turn `number` is too large to be a snapshot.
   IRONFIELD_NOTICE_KIND_STATE_TOO_LARGE,
-  // This game's hash after turn `number` differs from a player's, and is not that of a
-  // majority. In a duel or an even split there is no majority, so every player is told.
+  // A majority of the seats in play contradicts this game's hash after turn `number`. In a duel
+  // or an even split there is no majority, so every player is told once all have reported.
   IRONFIELD_NOTICE_KIND_OUT_OF_SYNC,
   // The last turn has been played, or this client has left.
   IRONFIELD_NOTICE_KIND_ENDED,
@@ -109,6 +109,9 @@ typedef enum IronfieldNoticeKind {
   // Follows `OUT_OF_SYNC` if a majority has another hash. Play on: the client will load their world
   // from the next snapshot, usually in 3 s, and then gives `CAUGHT_UP` again.
   IRONFIELD_NOTICE_KIND_RESYNCING,
+  // Some seats contradict this game's hash after turn `number`, and others that could back it have
+  // yet to report. Play on: `OUT_OF_SYNC` follows only if the game turns out to have no majority.
+  IRONFIELD_NOTICE_KIND_DISPUTED,
 } IronfieldNoticeKind;
 
 // The result of `ironfield_send`. Only `QUEUED` is a success.

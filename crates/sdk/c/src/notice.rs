@@ -22,8 +22,8 @@ pub enum IronfieldNoticeKind {
     SnapshotRejected,
     /// The state after turn `number` is too large to be a snapshot.
     StateTooLarge,
-    /// This game's hash after turn `number` differs from a player's, and is not that of a
-    /// majority. In a duel or an even split there is no majority, so every player is told.
+    /// A majority of the seats in play contradicts this game's hash after turn `number`. In a duel
+    /// or an even split there is no majority, so every player is told once all have reported.
     OutOfSync,
     /// The last turn has been played, or this client has left.
     Ended,
@@ -41,6 +41,9 @@ pub enum IronfieldNoticeKind {
     /// Follows `OUT_OF_SYNC` if a majority has another hash. Play on: the client will load their world
     /// from the next snapshot, usually in 3 s, and then gives `CAUGHT_UP` again.
     Resyncing,
+    /// Some seats contradict this game's hash after turn `number`, and others that could back it have
+    /// yet to report. Play on: `OUT_OF_SYNC` follows only if the game turns out to have no majority.
+    Disputed,
 }
 
 /// News for the game's user interface.
@@ -69,6 +72,7 @@ impl From<Notice> for IronfieldNotice {
             Notice::Failed(Failure::CutOff { turns }) => (Kind::CutOff, turns),
             Notice::Failed(_) => (Kind::Failed, 0),
             Notice::Resyncing => (Kind::Resyncing, 0),
+            Notice::Disputed { turn } => (Kind::Disputed, turn),
             Notice::Suspended => (Kind::Suspended, 0),
             Notice::LeaveRefused => (Kind::LeaveRefused, 0),
         };

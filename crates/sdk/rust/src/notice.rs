@@ -46,8 +46,8 @@ pub enum Notice {
         /// The turn after which the state was saved.
         turn: TurnNumber,
     },
-    /// This game's hash after `turn` differs from a player's, and is not that of a majority.
-    /// In a duel or an even split there is no majority, so every player is told.
+    /// A majority of the seats in play contradicts this game's hash after `turn`. In a duel or an
+    /// even split there is no majority, so every player is told once all have reported.
     OutOfSync {
         /// The turn whose hashes differ.
         turn: TurnNumber,
@@ -65,6 +65,12 @@ pub enum Notice {
     /// Follows `OutOfSync` if a majority has another hash. Play on: the client will load their world from the next
     /// snapshot, usually in 3 s, and then gives `CaughtUp` again.
     Resyncing,
+    /// Some seats contradict this game's hash after `turn`, and others that could back it have yet
+    /// to report. Play on: `OutOfSync` follows only if the game turns out to have no majority.
+    Disputed {
+        /// The turn whose hashes differ.
+        turn: TurnNumber,
+    },
 }
 
 /// The reason why a client has stopped trying to connect. `renew` makes it try again.

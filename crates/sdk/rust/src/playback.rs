@@ -23,9 +23,6 @@ const BEHIND_TURNS: usize = 10;
 /// reports, which may themselves be late.
 const REMEMBERED_TURNS: TurnNumber = 128;
 
-/// How long a game with no majority waits for the seats that have yet to report. One that hangs never does.
-const UNDECIDED_TURNS_MAX: TurnNumber = 25;
-
 struct Waiting {
     turn: SavedTurn,
     number: TurnNumber,
@@ -43,6 +40,21 @@ pub(crate) struct Desync {
     /// Whether another hash has a majority. For a player the event must also have its seat in the minority, with this game's hash,
     /// so that no seat takes over the majority's world unless that is on the record.
     pub is_outvoted: bool,
+}
+
+/// A turn for which some seats contradict this game, while others in play have yet to report.
+struct Dispute {
+    turn: TurnNumber,
+    against: SeatSet,
+    reporters: SeatSet,
+    is_told: bool,
+}
+
+impl Dispute {
+    /// Whether a majority contradicts the game, or nobody is left to break a tie.
+    fn is_lost(&self, in_play: SeatSet) -> bool {
+        2 * self.against.len() > (self.reporters | in_play).len() || self.reporters.covers(in_play)
+    }
 }
 
 /// Where the game's world has come from, if it has one yet.
@@ -87,8 +99,12 @@ pub(crate) struct Playback {
     old_desyncs: Vec<Desync>,
     /// The turn of the last flag, if that did not outvote this game.
     pub upheld: Option<TurnNumber>,
-    /// A turn for which the reports so far give this game no majority, and the last turn for which it awaits the others.
-    undecided: Option<(TurnNumber, TurnNumber)>,
+    /// The latest dispute that is still open.
+    dispute: Option<Dispute>,
+    /// The turn of a dispute that the owner has not been told of yet.
+    pub disputed: Option<TurnNumber>,
+    /// The seats that the turns played show to be out of play. A snapshot hides those that went before it.
+    out_of_play: SeatSet,
     /// The last turn that held `SnapshotDue`.
     pub snapshot_due: Option<TurnNumber>,
     pub lagging: SeatSet,
@@ -191,19 +207,28 @@ impl Playback {
         }
         if number >= self.goal {
             self.release_old_desync();
-            self.release_undecided(number);
+            self.review_dispute(spec);
         }
         Some(Request::Play(turn))
     }
 
-    fn release_undecided(&mut self, played: TurnNumber) {
-        if let Some((turn, _)) = self.undecided.take_if(|it| it.1 <= played) {
-            self.desync.get_or_insert(Desync {
-                turn,
-                discredits_snapshot: false,
-                is_outvoted: false,
-            });
+    fn in_play(&self, spec: &MatchSpec) -> SeatSet {
+        SeatSet::all(spec.seats) - self.out_of_play
+    }
+
+    /// Tells of a new dispute, and makes it a desync once the seats that it waited for have gone.
+    fn review_dispute(&mut self, spec: &MatchSpec) {
+        let Some(mut dispute) = self.dispute.take() else { return };
+        let turn = dispute.turn;
+        if dispute.is_lost(self.in_play(spec)) {
+            let desync = Desync { turn, discredits_snapshot: false, is_outvoted: false };
+            self.desync.get_or_insert(desync);
+            return;
         }
+        if !std::mem::replace(&mut dispute.is_told, true) {
+            self.disputed = Some(turn);
+        }
+        self.dispute = Some(dispute);
     }
 
     fn release_old_desync(&mut self) {
@@ -229,7 +254,12 @@ impl Playback {
                 self.ending = Some(turn);
             }
             Event::Lagging { seats } => self.lagging = seats,
-            Event::Started { .. } => (self.old_desyncs, self.undecided) = Default::default(),
+            Event::Started { present } => {
+                (self.old_desyncs, self.dispute) = Default::default();
+                self.out_of_play = SeatSet::all(spec.seats) - present;
+            }
+            Event::Joined { seat } => self.out_of_play.remove(seat),
+            Event::Left { seat } | Event::Dropped { seat } => self.out_of_play.insert(seat),
             Event::Diverged(flag) => {
                 self.compare(flag.turn, &flag.hashes, Some(flag.minority), spec, seat);
                 let has_snapshot = self.snapshot_turn().is_some();
@@ -240,8 +270,8 @@ impl Playback {
             }
             Event::Ended { hashes } => {
                 self.release_old_desync();
-                self.release_undecided(TurnNumber::MAX);
                 self.compare(self.ending.unwrap_or(turn), &hashes, None, spec, seat);
+                self.review_dispute(spec);
             }
             _ => {}
         }
@@ -285,29 +315,26 @@ impl Playback {
             count >= 2 && 2 * count > seats_of(&|_| true).len()
         };
         let is_outnumbered = !has_majority(own) && votes.iter().any(|vote| has_majority(vote.1));
-        let is_undecided =
-            minority == Some(SeatSet::EMPTY) && votes.iter().any(|it| it.1 != votes[0].1);
+        let dispute = Dispute {
+            turn,
+            against: seats_of(&|it| it != own),
+            reporters: seats_of(&|_| true),
+            is_told: self.dispute.as_ref().is_some_and(|it| it.turn == turn && it.is_told),
+        };
+        let is_lost = dispute.is_lost(self.in_play(spec));
+        // The room names a minority only once a majority of the seats in play is against it.
+        let is_undecided = minority.map_or(!is_lost, |it| it.is_empty())
+            && votes.iter().any(|it| it.1 != votes[0].1);
         let is_outvoted = is_outnumbered && !is_undecided;
-        // Unless second hashes are why the room sees no majority, it awaits more reports, and will flag the turn again.
-        if is_outnumbered
-            && !is_outvoted
-            && restored.is_none()
-            && votes.len() == seats_of(&|_| true).len()
-        {
-            self.undecided.get_or_insert((turn, self.played + UNDECIDED_TURNS_MAX));
-            return;
-        }
-        if !is_outvoted {
+        let is_open = is_undecided && !is_lost && !has_majority(own) && restored.is_none();
+        if !(is_outvoted || is_open && is_outnumbered) {
             self.upheld = Some(turn);
         }
-        // The seats that are not listed may yet break a tie in this game's favour.
-        let hoped_for = backers(own) | (SeatSet::all(spec.seats) - seats_of(&|_| true));
-        let may_be_backed = 2 * hoped_for.len() > spec.seats.into();
-        if is_undecided && !has_majority(own) && may_be_backed && restored.is_none() {
-            self.undecided.get_or_insert((turn, self.played + UNDECIDED_TURNS_MAX));
+        if is_open {
+            self.dispute = Some(dispute);
             return;
         }
-        self.undecided.take_if(|it| it.0 == turn);
+        self.dispute.take_if(|it| it.turn == turn);
         if has_majority(own) {
             self.old_desyncs.retain(|it| it.turn != turn);
         } else if votes.iter().any(|vote| vote.1 != own) {

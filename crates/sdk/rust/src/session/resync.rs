@@ -70,6 +70,9 @@ impl Session {
         {
             (self.resync.awaited, self.resync.asked_before, self.caught_up) = (None, None, false);
         }
+        if let Some(turn) = self.playback.disputed.take() {
+            self.out.notify(Notice::Disputed { turn });
+        }
         if let Some(desync) = self.playback.desync.take() {
             self.on_desync(now, desync);
         }
@@ -172,7 +175,8 @@ impl Session {
 
     /// Whether `keep_in_sync` has something to do.
     pub(super) fn has_news_of_sync(&self) -> bool {
-        self.playback.desync.is_some() || self.playback.upheld.is_some() || self.is_time_to_reload()
+        let Playback { desync, upheld, disputed, .. } = &self.playback;
+        desync.is_some() || upheld.is_some() || disputed.is_some() || self.is_time_to_reload()
     }
 }
 

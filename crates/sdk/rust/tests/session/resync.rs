@@ -15,6 +15,15 @@ fn go_wrong(rig: &mut Rig) -> (u32, StateHash, StateHash) {
     (turn as u32, rig.world_after(turn).hash(), rig.world.as_ref().unwrap().hash())
 }
 
+/// Like `Rig::playing(5)`, in a match of so many seats.
+fn playing_among(seats: u8) -> Rig {
+    let mut rig = Rig::new(Some(SEAT));
+    rig.spec.seats = seats;
+    rig.welcome(0);
+    rig.live(0, 5);
+    rig
+}
+
 pub fn flag(turn: u32, hashes: &[StateHash]) -> Event {
     let count = |hash| hashes.iter().filter(|&&it| it == hash).count();
     let majority = hashes.iter().copied().find(|&it| 2 * count(it) > hashes.len());
@@ -74,7 +83,7 @@ fn a_world_that_goes_wrong_again_waits_for_a_newer_snapshot() {
 #[test]
 fn nobody_reloads_in_a_duel_or_off_the_record_or_for_a_majority_that_was_only_quick() {
     for case in 0..3 {
-        let mut rig = Rig::playing(5);
+        let mut rig = playing_among(if case == 0 { 2 } else { 3 });
         let (turn, other, own) = go_wrong(&mut rig);
         let flags: &[&[_]] = match case {
             0 => &[&[other, own]],
@@ -147,12 +156,13 @@ fn parts_are_sent_only_when_the_room_asks() {
 
 #[test]
 fn a_majority_of_those_who_have_reported_so_far_puts_no_game_out_of_sync() {
-    let mut rig = Rig::playing(5);
+    let mut rig = playing_among(5);
     let (turn, other, own) = go_wrong(&mut rig);
     let hashes = (0..).map(Seat).zip([other, own, other]).collect();
     rig.turn(0, &[], &[Event::Diverged(Divergence { turn, minority: SeatSet::EMPTY, hashes })]);
-    assert!(!rig.notices.contains(&Notice::OutOfSync { turn }));
-    rig.turn(0, &[], &[flag(turn, &[other, own, other])]);
+    rig.live(0, 300);
+    assert!(rig.notices.ends_with(&[Notice::CaughtUp, Notice::Disputed { turn }]));
+    rig.turn(0, &[], &[flag(turn, &[other, own, other, other])]);
     assert!(rig.notices.contains(&Notice::OutOfSync { turn }));
 }
 
@@ -172,7 +182,8 @@ fn a_game_is_told_of_a_tie_that_a_silent_seat_never_breaks() {
     let mut rig = Rig::playing(5);
     let (turn, other, own) = go_wrong(&mut rig);
     rig.turn(0, &[], &[flag(turn, &[other, own])]);
-    (0..30).for_each(|_| rig.turn(0, &[], &[]));
+    assert_eq!(rig.notices.last(), Some(&Notice::Disputed { turn }));
+    rig.turn(0, &[], &[Event::Dropped { seat: Seat(2) }]);
     assert!(rig.notices.contains(&Notice::OutOfSync { turn }));
     assert!(!rig.notices.contains(&Notice::Resyncing));
 }
@@ -193,11 +204,36 @@ fn a_quick_liar_that_ties_with_a_game_does_not_alarm_it() {
     assert!(!is_alarmed_by_a_tie(20));
 }
 
-/// A known bug: see `journal/bugs/a-quick-liar-alarmed-an-honest-game.md`.
 #[test]
-#[should_panic(expected = "an honest game was alarmed")]
 fn a_quick_liar_does_not_alarm_a_game_whose_backers_are_very_late() {
     assert!(!is_alarmed_by_a_tie(30), "an honest game was alarmed");
+    assert!(!is_alarmed_by_a_tie(1000), "an honest game was alarmed");
+}
+
+#[test]
+fn seats_that_are_out_of_play_are_not_waited_for() {
+    let (left, dropped) = (|| Event::Left { seat: Seat(3) }, || Event::Dropped { seat: Seat(2) });
+    for (events, is_told) in [
+        (vec![Event::Started { present: SeatSet::all(2) }], true),
+        (vec![left(), dropped()], true),
+        (vec![left(), dropped(), Event::Joined { seat: Seat(2) }], false),
+    ] {
+        let mut rig = playing_among(4);
+        rig.turn(0, &[], &events);
+        let (turn, other, own) = go_wrong(&mut rig);
+        rig.turn(0, &[], &[flag(turn, &[other, own])]);
+        let told = if is_told { Notice::OutOfSync { turn } } else { Notice::Disputed { turn } };
+        assert!(rig.notices.ends_with(&[Notice::CaughtUp, told]), "{events:?}");
+    }
+}
+
+#[test]
+fn two_false_final_hashes_of_five_put_no_game_out_of_sync() {
+    let mut rig = playing_among(5);
+    rig.turn(0, &[], &[Event::Ending { reason: EndReason::Requested }]);
+    let (lie, own) = (1.into(), rig.session.final_hash().unwrap());
+    rig.turn(0, &[], &[Event::Ended { hashes: (0..).map(Seat).zip([lie, own, lie]).collect() }]);
+    assert!(rig.notices.ends_with(&[Notice::Disputed { turn: 5 }, Notice::Ended]));
 }
 
 /// A player that has begun from the snapshot of turn 2, and has caught up.
