@@ -24,6 +24,7 @@ mod heads;
 mod name;
 mod page;
 mod quorum;
+mod requests;
 mod spread;
 
 pub use archiver::{Archiver, Content, Effect, Ended, RequestId, WriteId, status_json};
@@ -37,4 +38,5 @@ pub use heads::{
 pub use name::Name;
 pub use page::{BatchId, FETCHES_MAX, PAGE_EVENTS, PageReader, Positions};
 pub use quorum::is_majority;
+pub use requests::{Patience, Requests, SILENCE_MAX, Try};
 pub use spread::missing_copies;

@@ -1,17 +1,17 @@
 //! An archive in an S3 bucket. Every new object is written on the condition that its name is still free.
 
+mod client;
+mod signing;
+mod transport;
+
 use crate::{Blob, Result, streaming};
 use anyhow::{Context, bail};
+use client::{Client, Clients};
 use futures_util::TryStreamExt;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, HeaderMap, HeaderValue, ObjectStore, ObjectStoreExt};
-use object_store::{PutMode, RetryConfig};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use std::pin::pin;
-use std::sync::Arc;
-use std::time::Duration;
 use tokio::sync::{OnceCell, Semaphore};
 
 /// A large object goes to S3 in parts of this size, which is the least that S3 takes.
@@ -20,28 +20,14 @@ const PART_BYTES: usize = 5 << 20;
 /// The most large objects that are uploaded at once. Each upload holds one part in memory.
 const LARGE_UPLOADS_MAX: usize = 4;
 
-/// An upload fails once it has taken longer than if all of this host's together had this rate. Its silence cannot be
-/// timed, since buffers on the way hide how far it has got.
-const UPLOAD_BYTES_PER_S_MIN: usize = 32 << 10;
-
-/// Any other request fails after this much silence. A large object may take far longer as a whole. A caller
-/// of the API allows 30 s, which must also cover the search for a leader.
-const SILENCE_MAX: Duration = Duration::from_secs(20);
-
 /// The most characters of an error that are passed on.
 const CAUSE_CHARS_MAX: usize = 600;
 
 pub struct Bucket {
-    pub objects: PrefixStore<AmazonS3>,
+    pub objects: Client,
     /// The service that it is reached at, or nothing for Amazon's.
     pub endpoint: String,
-    /// A client that has no timeouts of its own.
-    patient: PrefixStore<AmazonS3>,
-    /// Each upload that is under way holds a copy.
-    uploads: Arc<()>,
-    /// A client that puts the condition on every request. `object_store` has no other way to put it
-    /// on the request that completes an upload in parts.
-    conditional: PrefixStore<AmazonS3>,
+    parts: Client,
     large_uploads: Semaphore,
     /// The object on which the condition is tried out.
     probe: Path,
@@ -51,24 +37,10 @@ pub struct Bucket {
 impl Bucket {
     /// Opens `bucket/prefix`, with the settings in the usual `AWS_*` variables.
     pub fn open(place: &str, probe: Path) -> Result<Bucket> {
-        let mut condition = HeaderMap::new();
-        condition.insert("if-none-match", HeaderValue::from_static("*"));
-        let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
-        let settings = AmazonS3Builder::from_env();
-        let timed = ClientOptions::new().with_read_timeout(SILENCE_MAX);
-        Ok(Bucket {
-            endpoint: endpoint
-                .iter()
-                .find_map(|key| settings.get_config_value(key))
-                .unwrap_or_default(),
-            objects: client(place, timed.clone())?,
-            patient: client(place, ClientOptions::new())?,
-            uploads: Arc::default(),
-            conditional: client(place, timed.with_default_headers(condition))?,
-            large_uploads: Semaphore::new(LARGE_UPLOADS_MAX),
-            probe,
-            honours_condition: OnceCell::new(),
-        })
+        let Clients { objects, parts, endpoint } = client::clients(place)?;
+        let (large_uploads, honours_condition) =
+            (Semaphore::new(LARGE_UPLOADS_MAX), OnceCell::new());
+        Ok(Bucket { objects, endpoint, parts, large_uploads, probe, honours_condition })
     }
 
     /// Fails until the bucket has been seen to take a write, and to refuse a second under the same name.
@@ -117,34 +89,12 @@ impl Bucket {
     pub async fn create(&self, path: &Path, blob: Blob) -> Result<()> {
         self.ensure_writable().await?;
         let Blob::Memory(bytes) = blob else { return self.create_in_parts(path, blob).await };
-        let put = self.patient.put_opts(path, bytes.clone().into(), PutMode::Create.into());
-        self.upload(bytes.len(), put).await.map(drop)
+        Ok(self.objects.put_opts(path, bytes.into(), PutMode::Create.into()).await.map(drop)?)
     }
 
     /// Stores a small object, in the place of any that has its name.
     pub async fn replace(&self, path: &Path, bytes: bytes::Bytes) -> Result<()> {
-        self.upload(bytes.len(), self.patient.put(path, bytes.into())).await.map(drop)
-    }
-
-    /// Makes a request that sends this many bytes.
-    async fn upload<T>(
-        &self,
-        mut bytes: usize,
-        request: impl Future<Output = object_store::Result<T>>,
-    ) -> Result<T> {
-        let counted = self.uploads.clone();
-        let overdue = async {
-            let share = || UPLOAD_BYTES_PER_S_MIN.div_ceil(Arc::strong_count(&counted) - 1);
-            while let Some(left) = bytes.checked_sub(share()) {
-                bytes = left;
-                tokio::time::sleep(Duration::from_secs(1)).await;
-            }
-            tokio::time::sleep(SILENCE_MAX).await;
-        };
-        tokio::select! {
-            answer = request => Ok(answer?),
-            () = overdue => bail!("an upload timed out"),
-        }
+        Ok(self.objects.put(path, bytes.into()).await.map(drop)?)
     }
 
     async fn create_in_parts(&self, path: &Path, blob: Blob) -> Result<()> {
@@ -154,10 +104,9 @@ impl Bucket {
             let (mut parts, mut sent) =
                 (pin!(streaming::chunks_of(blob.reader(), PART_BYTES)), vec![]);
             while let Some(part) = parts.try_next().await? {
-                let put = self.patient.put_part(path, &upload, sent.len(), part.clone().into());
-                sent.push(self.upload(part.len(), put).await?);
+                sent.push(self.parts.put_part(path, &upload, sent.len(), part.into()).await?);
             }
-            anyhow::Ok(self.conditional.complete_multipart(path, &upload, sent).await.map(drop)?)
+            anyhow::Ok(self.parts.complete_multipart(path, &upload, sent).await.map(drop)?)
         };
         let sent = send.await;
         if sent.is_err() {
@@ -182,23 +131,4 @@ pub fn cause_of(error: &anyhow::Error) -> String {
         text = "an `AWS_ENDPOINT` that begins with http:// needs `AWS_ALLOW_HTTP=true`".into();
     }
     text.chars().map(|it| if it.is_control() { ' ' } else { it }).take(CAUSE_CHARS_MAX).collect()
-}
-
-fn client(place: &str, options: ClientOptions) -> Result<PrefixStore<AmazonS3>> {
-    let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-    let options = options.with_timeout_disabled();
-    // The options go in first, because they would replace those that the variables set. Not every service deletes in bulk.
-    let mut s3 = AmazonS3Builder::new().with_client_options(options).with_disable_bulk_delete(true);
-    for (name, value) in std::env::vars_os() {
-        if let (Some(name), Some(value)) = (name.to_str(), value.to_str())
-            && name.starts_with("AWS_")
-            && let Ok(key) = name.to_ascii_lowercase().parse()
-        {
-            s3 = s3.with_config(key, value);
-        }
-    }
-    // Archiving is retried anyway, and a download should fail while someone still waits.
-    let retry_timeout = Duration::from_secs(3);
-    let retry = RetryConfig { max_retries: 2, retry_timeout, ..RetryConfig::default() };
-    Ok(PrefixStore::new(s3.with_bucket_name(bucket).with_retry(retry).build()?, prefix))
 }

@@ -195,6 +195,10 @@ const COUNTERS: &[Description] = &[
         "Attempts to archive a match that failed and will be repeated",
     ),
     (
+        "ironfield_archive_requests_resent_total",
+        "Requests to the store that were sent again, because only later ones were answered",
+    ),
+    (
         "ironfield_witness_failures_total",
         "Failed reads and writes of the bucket's record of this host's disk",
     ),

@@ -1,0 +1,56 @@
+//! Builds the S3 clients of one bucket.
+
+use super::transport::{Connector, Transport};
+use crate::Result;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::ReqwestConnector;
+use object_store::prefix::PrefixStore;
+use object_store::{BackoffConfig, ClientOptions, RetryConfig};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub type Client = PrefixStore<AmazonS3>;
+
+pub struct Clients {
+    /// It soon gives up, since writes are retried anyway, and a download should fail while someone still waits.
+    pub objects: Client,
+    /// It retries however long a request has taken, since one failed part would waste all that came before it.
+    pub parts: Client,
+    /// The service that they reach, or nothing for Amazon's.
+    pub endpoint: String,
+}
+
+/// Makes the clients of `bucket/prefix`, with the settings in the usual `AWS_*` variables.
+pub fn clients(place: &str) -> Result<Clients> {
+    let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+    let transport = Arc::new(Transport::new());
+    let connector = Connector { inner: ReqwestConnector::default(), transport: transport.clone() };
+    // The transport times requests. These options go in first, because they would replace those that the variables set.
+    let mut s3 = AmazonS3Builder::new()
+        .with_client_options(ClientOptions::new().with_timeout_disabled())
+        .with_http_connector(connector)
+        // Not every service deletes in bulk.
+        .with_disable_bulk_delete(true);
+    for (name, value) in std::env::vars_os() {
+        if let (Some(name), Some(value)) = (name.to_str(), value.to_str())
+            && name.starts_with("AWS_")
+            && let Ok(key) = name.to_ascii_lowercase().parse()
+        {
+            s3 = s3.with_config(key, value);
+        }
+    }
+    let s3 = s3.with_bucket_name(bucket);
+    let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+    let endpoint = endpoint.iter().find_map(|key| s3.get_config_value(key)).unwrap_or_default();
+
+    let retry_timeout = Duration::from_secs(3);
+    let briefly = RetryConfig { max_retries: 2, retry_timeout, ..RetryConfig::default() };
+    let objects = s3.clone().with_retry(briefly).build()?;
+    let credentials = transport.signer.credentials.get_or_init(|| objects.credentials().clone());
+
+    let backoff = BackoffConfig { init_backoff: Duration::from_millis(500), ..Default::default() };
+    let patiently = RetryConfig { max_retries: 5, retry_timeout: Duration::MAX, backoff };
+    let parts = s3.with_credentials(credentials.clone()).with_retry(patiently).build()?;
+    let [objects, parts] = [objects, parts].map(|it| PrefixStore::new(it, prefix));
+    Ok(Clients { objects, parts, endpoint })
+}
