@@ -453,7 +453,7 @@ It also traced the two seeds above. 300213 [is cured](bugs/a-hold-refused-the-re
 
 | Seeds | What really happened | State |
 |---|---|---|
-| 508786 and apparently 532067, of `plain,backups,officials` | Backups undid a reissue. The old pass's snapshot was served, or its input taken. | [A known issue](../docs/known-issues.md#backup-revives-a-pass). |
+| 508786 and apparently 532067, of `plain,backups,officials` | Backups undid a reissue. The old pass's snapshot was served, or its input taken. | [A known issue](../docs/known-issues.md#backup-passes-for-power-cut). |
 | 527145 and 528168 of `churn,forget` | Turns were called lost that a running host had. The sealed replica's log did not name it: in the first it was a former member with a shorter log. | [Fixed](bugs/a-sealed-replica-asked-only-its-logs-members.md). |
 | 513592 of `plain,backups,losses` | A match that was created after the backups and a later hold got a 404. | [A known issue](bugs/a-tombstone-denied-a-match-that-backups-had-lost.md). |
 | 516259 of `churn,backups`; 516381 and apparently 522581, of `plain,backups,officials` | One seat stayed away, and the others had restarted or were over 3 s behind, so none confirmed the log. | A stated limit. The fault model had promised more, and now says so. |
@@ -478,7 +478,7 @@ That caught one regression within ten minutes: with a leader's sync put off, 177
 | 615986 (fd566c3a), and apparently 623608 (95b320f5), of `--overload` | A spectator kept an attempt for 4 s at every edge, and had none left to dial. | Fixed. |
 | 632673 of `--overload` (dafd588f) | A spectator had no turn for 10 s of an overload. In 140 seeds each, the longest such wait had a median of 1.5 s before the new code and 1.6 s with it, and a worst of 6.4 and 8.7 s. | Open. |
 | 641076 of `plain,backups,officials` (e7d3afad) | **A turn changed.** Every disk went back 119 ms unnoticed. The only seat that had the lost turn had given an outcome, so the hold did not wait for it. It came 105 ms after the hold. | [A known issue](../docs/known-issues.md#backup-passes-for-power-cut). |
-| 612660 and 612956 (133dae3b), 651399 (8154ea65) and 662203 (c7c0ad24), of the same mix | Apparently, backups undid a reissue. | [A known issue](../docs/known-issues.md#backup-revives-a-pass). |
+| 612660 and 612956 (133dae3b), 651399 (8154ea65) and 662203 (c7c0ad24), of the same mix | Apparently, backups undid a reissue. | [A known issue](../docs/known-issues.md#backup-passes-for-power-cut). |
 | 629574 of `plain,losses,forget` (5c1f334d) | A match that was created after a backup and a later hold was denied. | [A known issue](bugs/a-tombstone-denied-a-match-that-backups-had-lost.md). |
 | 628760 of the same mix (5c1f334d) | One host was accepted as lost, one lost its log, and the third rebooted without its log and was then given a backup, which its marker rightly lets pass. The group held. | The check's excuse for unnoticed backups misses this. |
 | 607649 of `restarts,forget,losses` (e1167d7d) | All three logs were lost and two losses accepted. A key then made a second match. | Apparently the check did not count the cell as erased. |
@@ -505,7 +505,7 @@ That caught one regression within ten minutes: with a leader's sync put off, 177
 | 725959 of `plain,gentle,backups` (e249cfd9) | Apparently a player vanished while loading a recorded log. After the hold, the start rightly waited up to 140 s for it. | The check is wrong, and unchanged. |
 | 722291 (abe07467) and 726780 (e249cfd9) of `plain,backups,officials`, 723896 of `churn,backups` (c6cdbc45) | Apparently one seat stayed away after a power cut. The others had left, restarted or were 3.4 s behind, so none confirmed the log. | A stated limit. |
 | 718443 of `plain,backups,officials` (7b06354a), 730912 of `plain,backups,losses` (833cc0b9) | Apparently no seat confirmed a backup's log, and a handover started the hold's ten minutes again. | A stated limit. |
-| 727245 of `plain,backups,officials` (ebda07cc) | Apparently backups undid a reissue. | [A known issue](../docs/known-issues.md#backup-revives-a-pass). |
+| 727245 of `plain,backups,officials` (ebda07cc) | Apparently backups undid a reissue. | [A known issue](../docs/known-issues.md#backup-passes-for-power-cut). |
 | 727779 of `plain,departures,losses,forget` (ebda07cc) | Apparently a host that was removed while frozen took up its old log beside two other old disks. The group's three real members were wiped or restored, or off and accepted as lost. | Outside the model, [as it reached none that knew](../docs/known-issues.md#lost-hosts-run-on). |
 | 261 of the same mix (near 13fb119d) | Apparently every log of a group was lost. A backup brought one back between the hosts' answers and the command to remove that host. | Outside the model: the answers were true when given. |
 | 731292 of `plain,losses,forget` (833cc0b9), and apparently 181 of `plain,forget` (near f2328657) | Two logs were lost, and the only sealed replica was a round trip of 1.3 or 2 s away for good. An edge takes such a host for silent most of the time, and sends a player away after 1.5 s. So players never heard of the cut-off. | Open, and outside the model: it takes three faults. |
@@ -521,7 +521,7 @@ That caught one regression within ten minutes: with a leader's sync put off, 177
 | 739579 of `plain,desyncs` (d31d3262) | Faults from 103 ms on kept the new cell in format 1 for 9 s. The flag came at 1.6 s, so apparently it opened no postmortem. | A stated limit. The check is wrong, and unchanged: it looks at `format_max`, and not at the format in use. |
 | 734343 of `plain,backups,losses` (f1f2901d) | Apparently backups undid a preload, as in 719149. | The check is wrong, and unchanged. |
 | 742379 of `plain,backups,officials` (61141e31) | Apparently the start of a recorded log waited for a player who had vanished, as in 725959. | The check is wrong, and unchanged. |
-| 736833 of `plain,backups,officials` (820bb977) | Apparently backups undid a revocation, and a withdrawn snapshot was served. | [A known issue](../docs/known-issues.md#backup-revives-a-pass). |
+| 736833 of `plain,backups,officials` (820bb977) | Apparently backups undid a revocation, and a withdrawn snapshot was served. | [A known issue](../docs/known-issues.md#backup-passes-for-power-cut). |
 | 740123 of `plain,backups,officials` (d31d3262) | Just after every disk was restored, a `Resume` was refused because another command had come first. | Not traced. |
 | 733324 of `churn,departures` (f1f2901d) | A timeline had a stall of 208 ms in which a client got four turns, much like 727230. | Not traced. |
 | 738115 (6ba0290c) and 742486 (61141e31) of `restarts,upgrade,snapshots` | A panic, with the same message as seed 13 of `--upgrade`. There, a leader sent pings to an edge that had just closed, in a cell that used format 1. | Fixed in 18185ba2. |

@@ -1,6 +1,6 @@
 //! What all the groups of a host share.
 
-use crate::api::call::Health;
+use crate::api::call::{Health, RecordWait};
 use crate::cell::Cell;
 use crate::cell::failure_detector::FailureDetector;
 use crate::cell::formats::Formats;
@@ -33,6 +33,10 @@ use std::time::Duration;
 /// the cache saves reading it for each.
 const BLOCK_CACHE_BYTES: usize = 32 << 20;
 
+/// How many matches a host looks for in the archive at once. After a power cut every room needs an answer, and this
+/// gets 3,000 of them in 7 s from a store that takes 0.6 s over each.
+const QUESTIONS_MAX: usize = 256;
+
 /// A sync that takes this long marks the disk as slow; a healthy one takes a few milliseconds.
 pub const SLOW_SYNC: Duration = Duration::from_millis(300);
 
@@ -63,6 +67,8 @@ pub struct Context {
     pub segments: Segments,
     pub feeds: Feeds,
     pub pending: Pending,
+    /// The matches about which the archive has been asked, and has yet to answer.
+    pub questions: BTreeSet<MatchId>,
     pub blocks: Cache<(MatchId, SegmentNumber), Block>,
     pub snapshots: Cache<(MatchId, PackedDigest), Bytes>,
     pub cohorts: Cohorts,
@@ -98,7 +104,7 @@ impl Context {
             rng: Rng::with_seed(config.seed),
             out: Outbox::default(),
             wal: Wal::default(),
-            witness: Witness::new(config.has_bucket, now),
+            witness: Witness::new(now),
             cell: Cell::new(&config),
             failure_detector: FailureDetector::new(config.failure_timeout, now),
             reach: Reach::default(),
@@ -106,6 +112,7 @@ impl Context {
             segments: Segments::new(segments),
             feeds: Feeds::default(),
             pending: Pending::default(),
+            questions: BTreeSet::new(),
             blocks: Cache::new(BLOCK_CACHE_BYTES),
             snapshots: Cache::new(config.snapshot_cache_bytes),
             cohorts: Cohorts::new(config.cohort_seats_max),
@@ -169,11 +176,12 @@ impl Context {
         self.out.sender.age = if incarnation == self.out.sender.incarnation { age } else { 0 };
     }
 
-    /// Whether the bucket may be about to show that this disk has forgotten some of the group. A blank one needs no telling.
-    pub fn awaits_witness(&mut self, group: GroupId) -> bool {
-        !self.wal.notes.has_taken_part(group)
-            && self.wal.doubt_about(group).is_none()
-            && self.witness.is_awaited(self.now)
+    /// Why the store cannot yet show whether this disk has lost some of the group. A disk that is known to lack the
+    /// group needs no such check.
+    pub fn record_wait(&self, group: GroupId) -> Option<RecordWait> {
+        let is_unproven =
+            !self.wal.notes.has_taken_part(group) && self.wal.doubt_about(group).is_none();
+        self.witness.wait().filter(|_| is_unproven)
     }
 
     /// Lets a replica fetch a log from its peers until `until`. Returns false if it must wait.
@@ -210,13 +218,10 @@ impl Context {
     }
 
     /// Asks whether the archive has a match, for the leader of `term`. It does nothing if too many
-    /// jobs for the archive are unfinished, so the caller must ask until it is answered.
+    /// questions are unanswered, so the caller must ask until it is answered.
     pub fn ask_archive(&mut self, room: MatchId, term: u64) {
-        if self.pending.begin_archiving(room) {
-            let is_gone =
-                |&host: &NodeId| self.cell.is_lost(host) && self.cell.is_silent(self.now, host);
-            let lost_hosts = self.cell.others().filter(is_gone).collect();
-            self.out.job(Job::AskArchive { room, term, lost_hosts });
+        if self.questions.len() < QUESTIONS_MAX && self.questions.insert(room) {
+            self.out.job(Job::AskArchive { room, term });
         }
     }
 

@@ -70,8 +70,9 @@ pub struct Config {
     pub periodic_uploads: bool,
     /// Whether this host leads new matches only if no other host can.
     pub avoid_leading: bool,
-    /// Whether the archive is a bucket, which does not go back with the disks, and so takes [`Job::Witness`].
-    pub has_bucket: bool,
+    /// After a power cut, the host's record in the store vouches for its disk only if it has what the disk had this long
+    /// before its last write. A longer outage of the store before a power cut therefore needs `accept-archive`.
+    pub record_due_within: Duration,
     /// The newest format that this host will speak.
     pub format_max: Format,
 }
@@ -98,7 +99,7 @@ impl Config {
             snapshot_cache_bytes: 128 << 20,
             periodic_uploads: false,
             avoid_leading: false,
-            has_bucket: false,
+            record_due_within: Duration::from_secs(120),
             format_max: Format::NEWEST,
         }
     }
@@ -249,9 +250,9 @@ pub enum Job {
     /// Put an ended match's replay in the archive. The same match may be asked for more than once.
     Archive(Box<Recording>),
     /// Find out whether the archive has any of this match, and if so finish archiving it from what
-    /// is there. The folders of `lost_hosts` are gone for good, and need not answer.
-    AskArchive { room: MatchId, term: u64, lost_hosts: Vec<NodeId> },
-    /// Replace what the bucket holds for this host in this founding, or read it if there is nothing to store.
+    /// is there.
+    AskArchive { room: MatchId, term: u64 },
+    /// Replace what the store holds for this host in this founding, or read it if there is nothing to store.
     Witness { founding: FoundingId, to_store: Option<Bytes> },
     /// Put a snapshot in the archive, which may have it already.
     ArchiveSnapshot { task: SnapshotTask, packed: Bytes },
@@ -281,15 +282,22 @@ pub struct SnapshotTask {
     pub header: SnapshotHeader,
 }
 
+/// What the cell's store holds for this host.
+#[derive(Clone, Debug)]
+pub struct StoredRecord {
+    /// The number of the store's mark, which each `accept-archive` changes.
+    pub mark: u64,
+    /// It is empty if there is no record.
+    pub bytes: Bytes,
+}
+
 /// Whether the archive has a match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum InArchive {
     /// It does, as safely as after [`Job::Archive`].
     Yes,
-    /// Every place that could have the match was read, and has none of it.
+    /// The store has the cell's mark, and nothing of the match.
     No,
-    /// Every place that could be read has none of it, and the rest are too few to have all its copies.
-    Unlikely,
     Unknown,
 }
 
@@ -333,8 +341,8 @@ pub enum Done {
         term: u64,
         answer: InArchive,
     },
-    /// What the bucket now holds for this host, which may be no bytes. It is `None` if the request failed.
-    Witnessed(Option<Bytes>),
+    /// It is `None` if the request failed, or if the store lacks the cell's mark.
+    Witnessed(Option<StoredRecord>),
     /// `ok` is set only if the archive holds the snapshot durably.
     SnapshotArchived {
         task: SnapshotTask,

@@ -19,6 +19,7 @@ mod salvage;
 pub mod survey;
 pub mod transfers;
 
+use crate::api::call::RecordWait;
 use crate::cell::formats;
 use crate::cell::sealed_holdings::{Prefix, SealedHolding};
 use crate::context::Context;
@@ -150,7 +151,8 @@ pub fn answer(
     });
     let doubt = cx.wal.doubt_about(group).filter(|_| log.is_none());
     let mut extent = damage.map(|damage| damage.extent);
-    if notes.is_beyond_witnesses(group) {
+    // Nothing can show how much such a log lacks, so it counts as one that has lost an unknown amount.
+    if notes.is_beyond_witnesses(group) || cx.record_wait(group) == Some(RecordWait::Overdue) {
         extent = extent.or(log.map(Extent::of)).map(|it| Extent { open_ended: true, ..it });
     }
     Answer {
@@ -430,10 +432,10 @@ impl Recovery {
         }
     }
 
-    /// Whether only the bucket could tell this start from one on backups, and has yet to answer.
-    fn waits_for_witness(&self, survey: &Survey, cx: &mut Context) -> bool {
+    /// Whether only the store could tell this start from one on backups, and has yet to answer.
+    fn waits_for_witness(&self, survey: &Survey, cx: &Context) -> bool {
         survey.best().is_some_and(|best| !survey.is_vouched_for(best))
-            && cx.awaits_witness(self.group)
+            && cx.record_wait(self.group) == Some(RecordWait::Unread)
     }
 
     /// Whether the best log of a complete survey is good enough to go on from. If it is not, this

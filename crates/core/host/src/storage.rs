@@ -3,6 +3,7 @@
 pub mod cache;
 pub mod compaction;
 pub mod doubt;
+pub mod due_age;
 pub mod late_reports_job;
 pub mod logged_tablets;
 pub mod notes;

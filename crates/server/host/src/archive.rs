@@ -2,9 +2,9 @@
 
 use crate::mailbox::{Mailbox, Message};
 use bytes::Bytes;
-use ironfield_core_host::{Done, Evidence, EvidenceTask, InArchive, SnapshotTask};
+use ironfield_core_host::{Done, Evidence, EvidenceTask, InArchive, SnapshotTask, StoredRecord};
 use ironfield_protocol::api::MatchStatus;
-use ironfield_protocol::{FoundingId, MatchId, NodeId};
+use ironfield_protocol::{FoundingId, MatchId};
 use ironfield_server_storage::Blob;
 use std::sync::Arc;
 
@@ -31,8 +31,8 @@ pub struct WitnessJob {
     pub founding: FoundingId,
     /// The bytes to store, or `None` if they are to be read.
     pub to_store: Option<Bytes>,
-    /// The bytes, once they are stored or read.
-    pub held: Option<Bytes>,
+    /// The record, once it is stored or read.
+    pub held: Option<StoredRecord>,
     pub(crate) mailbox: Mailbox,
 }
 
@@ -83,7 +83,6 @@ impl Drop for SnapshotJob {
 /// Dropping it sends `answer` to the core.
 pub struct Question {
     pub room: MatchId,
-    pub lost_hosts: Vec<NodeId>,
     /// It is `Unknown` until it is set.
     pub answer: InArchive,
     pub(crate) term: u64,

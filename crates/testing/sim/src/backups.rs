@@ -100,9 +100,7 @@ fn has_an_unwitnessed_rollback(machines: &[Machine], world: &World) -> bool {
     let running = machines.iter().filter(|it| it.is_running_host(world));
     let witnesses: Vec<_> =
         running.filter_map(|it| Some((it.index, &it.host.as_ref()?.witness.heard))).collect();
-    let is_told =
-        |it: &Rollback| it.is_on_record && !machines[it.machine].disk.has_missed_its_record;
-    let mut untold = world.operator.losses.hidden.iter().filter(|it| !is_told(it));
+    let mut untold = world.operator.losses.hidden.iter().filter(|it| !it.is_on_record);
     untold.any(|Rollback { machine, past, saved, .. }| {
         let forgotten = past.forgotten(saved, Default::default());
         let mut heard = witnesses.iter().filter(|it| world.net.reaches(it.0, *machine));
@@ -153,6 +151,9 @@ impl Sim<'_> {
             machine.stop(MachineState::Off, &mut self.world);
             if let Some(files) = machine.disk.common_backup.clone().filter(|_| is_restored) {
                 machine.disk.files = files;
+                if !self.world.scenario.has_a_separate_store {
+                    machine.disk.age_records.replace(machine.disk.age_records_backup.clone());
+                }
             }
         }
         self.note_erasure();

@@ -109,6 +109,8 @@ pub struct Disk {
     backups: Vec<Files>,
     /// The copy that was made of all disks at one moment.
     pub common_backup: Option<Files>,
+    /// What `age_records` was at that moment.
+    pub age_records_backup: BTreeMap<FoundingId, Bytes>,
     /// The restart marker. It is in the machine's memory, so no backup has it.
     pub marker: Option<Marker>,
     /// Whether the first run since the machine booted had no log, and no replica has saved anything since. Its marker
@@ -118,10 +120,8 @@ pub struct Disk {
     left_behind: Option<(Files, Option<Marker>)>,
     /// All that the host has synced, whatever has become of the files since.
     pub saved: Past,
-    /// What the cell's bucket holds about this host. No fault of the disk touches it, and a double shares it.
+    /// What the cell's store holds about this host. No fault of the disk touches it, and a double shares it.
     pub age_records: Rc<RefCell<BTreeMap<FoundingId, Bytes>>>,
-    /// Whether a read of those has failed, so that its host may have gone on without them.
-    pub has_missed_its_record: bool,
     /// How long a sync takes, if the disk is slow.
     pub slow: Option<Duration>,
     pub stalls_segments: bool,

@@ -1,10 +1,10 @@
-//! The bucket in which each host records how far its disk has come.
+//! The store in which each host records how far its disk has come.
 
 use crate::disk::Disk;
 use crate::sim::World;
 use bytes::Bytes;
-use ironfield_core_host::Done;
 use ironfield_core_host::inspect::AgeRecord;
+use ironfield_core_host::{Done, StoredRecord};
 use ironfield_protocol::FoundingId;
 
 /// Carries out a host's request, and checks that it records nothing which a power cut could take from its disk.
@@ -22,9 +22,7 @@ pub fn perform(
         if !world.archive_down || world.events.one_in(4) {
             disk.age_records.borrow_mut().insert(founding, bytes);
         }
-    } else {
-        disk.has_missed_its_record |= world.archive_down;
     }
-    let held = disk.age_records.borrow().get(&founding).cloned().unwrap_or_default();
-    Done::Witnessed((!world.archive_down).then_some(held))
+    let bytes = disk.age_records.borrow().get(&founding).cloned().unwrap_or_default();
+    Done::Witnessed((!world.archive_down).then_some(StoredRecord { mark: world.store_mark, bytes }))
 }

@@ -10,10 +10,10 @@ const ROLLED_BACK: &str = "groups that went on from unnoticed backups";
 const RESUMED: &str = "matches resumed under a new id";
 
 #[test]
-fn backups_of_every_disk_go_unnoticed_only_without_a_bucket() {
-    for has_bucket in [false, true] {
+fn backups_of_every_disk_go_unnoticed_only_if_the_store_goes_back_too() {
+    for is_separate in [false, true] {
         let tally = sweep(3, 8, |cell, step| {
-            (cell.harm, cell.config.has_bucket) = (Harm::Anything, has_bucket);
+            (cell.harm, cell.has_a_separate_store) = (Harm::Anything, is_separate);
             let restore = Fault::RestoreAll { spares_gateways: false };
             cell.faults = vec![
                 fault(5000, Fault::BackUpAll, LEADER, 0),
@@ -21,7 +21,7 @@ fn backups_of_every_disk_go_unnoticed_only_without_a_bucket() {
             ];
         });
         let (stopped, rolled_back) = (tally.get(STOPPED) >= 8, tally.get(ROLLED_BACK) > 0);
-        assert_eq!((stopped, rolled_back), (has_bucket, !has_bucket), "{tally}");
+        assert_eq!((stopped, rolled_back), (is_separate, !is_separate), "{tally}");
         assert_eq!(tally.get(RESUMED), 8, "{tally}");
     }
 }
@@ -29,7 +29,7 @@ fn backups_of_every_disk_go_unnoticed_only_without_a_bucket() {
 #[test]
 fn a_true_power_cut_costs_no_match_with_slow_disks_or_a_bucket_that_is_down() {
     let tally = sweep(3, 16, |cell, step| {
-        cell.config.has_bucket = true;
+        cell.has_a_separate_store = true;
         cell.matches[0].players[1] = Behaviour::Deserting;
         let slow = |rank| fault(3000, Fault::SlowSync(ms(60 * step)), replica(rank), 5000);
         cell.faults = (0..3).map(slow).collect();

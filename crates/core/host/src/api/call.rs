@@ -295,6 +295,18 @@ pub struct Overview {
     pub group_minutes: Vec<(GroupId, MinuteCounts)>,
     #[serde(default, with = "OptionalSince::<2>")]
     pub departures: Box<DeparturesView>,
+    /// Why its replicas cannot use the host's record in the store, if some need that to recover.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub record_wait: Option<RecordWait>,
+}
+
+/// Why a host's record in the store does not show whether its disk is a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecordWait {
+    /// The store has not answered, or lacks the cell's mark.
+    Unread,
+    /// The record is missing, or is from long before the disk's last write.
+    Overdue,
 }
 
 /// What one host's register says of the hosts that leave.

@@ -1,9 +1,11 @@
 //! How a running host comes to doubt its disk, and when it stops.
 
+use crate::api::call::RecordWait;
 use crate::host::state::Host;
+use crate::interface::StoredRecord;
 use crate::storage::doubt::Loss;
+use crate::storage::witness::Reliance;
 use crate::wire::PeerMessage;
-use bytes::Bytes;
 use ironfield_protocol::NodeId;
 use ironfield_protocol::format::Format;
 use std::time::Duration;
@@ -31,23 +33,37 @@ impl Host {
         cx.wal.add_ages(&cx.cell.register.ages);
     }
 
-    /// Reads from the bucket how far this host had come, or records there how far it has.
+    /// Reads from the store how far this host had come, or records there how far it has.
     pub(super) fn ask_witness(&mut self) {
-        let (awaits_repair, cx) = (self.awaits_repair(), &mut self.cx);
-        if let Some(job) = cx.witness.request(cx.now, cx.config.id, &cx.wal, awaits_repair) {
+        let (reliance, cx) = (self.reliance(), &mut self.cx);
+        cx.witness.raise_due_age(cx.now, cx.config.record_due_within, &mut cx.wal);
+        if let Some(job) = cx.witness.request(cx.now, cx.config.id, &cx.wal, reliance.awaits_repair)
+        {
             cx.out.job(job);
         }
     }
 
-    fn awaits_repair(&self) -> bool {
-        let mut damage = self.replicas.iter().filter_map(|(_, replica)| replica.damage());
-        damage.any(|it| it.extent.open_ended)
+    fn reliance(&self) -> Reliance {
+        let mut reliance = Reliance { awaits_repair: false, is_unproven: false };
+        for (id, replica) in self.replicas.iter() {
+            if replica.damage().is_some_and(|it| it.extent.open_ended) {
+                reliance.awaits_repair = true;
+            } else if replica.state().is_none() && self.cx.wal.holds(id) {
+                reliance.is_unproven |= !self.cx.wal.notes.has_taken_part(id);
+            }
+        }
+        reliance
     }
 
-    pub(super) fn on_witnessed(&mut self, held: Option<Bytes>) {
-        let (awaits_repair, cx) = (self.awaits_repair(), &mut self.cx);
+    /// Why this host's record in the store has yet to vouch for its disk, if a replica needs it to.
+    pub(super) fn record_wait(&self) -> Option<RecordWait> {
+        self.cx.witness.wait().filter(|_| self.reliance().is_unproven)
+    }
+
+    pub(super) fn on_witnessed(&mut self, stored: Option<StoredRecord>) {
+        let (reliance, cx) = (self.reliance(), &mut self.cx);
         if let Some(register) =
-            cx.witness.on_answer(cx.now, cx.config.id, &cx.wal, awaits_repair, held)
+            cx.witness.on_answer(cx.now, cx.config.id, &mut cx.wal, reliance, stored)
         {
             self.on_register(register);
         }

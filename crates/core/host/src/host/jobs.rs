@@ -35,7 +35,7 @@ impl Host {
                 cx.stats.segments_repaired += u64::from(ok);
                 self.replicas.wake(id.group);
             }
-            Done::Witnessed(held) => self.on_witnessed(held),
+            Done::Witnessed(stored) => self.on_witnessed(stored),
             Done::Read { token, blocks } => self.on_read(token, blocks),
             Done::ReportsScanned { token, answer } => self.on_reports_scanned(token, answer),
             Done::SnapshotChecked { token, checked } => self.on_snapshot_checked(token, checked),
@@ -68,7 +68,7 @@ impl Host {
                 }
             }
             Done::ArchiveAnswered { room, term, answer } => {
-                cx.pending.finish_archiving(room);
+                cx.questions.remove(&room);
                 if term == SEALED_TERM {
                     self.unknown_matches.on_archive_answer(room, answer, cx.now);
                 } else if let Some(Replica::Active(group)) = self.replicas.wake(room.group())

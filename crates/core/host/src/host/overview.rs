@@ -152,6 +152,7 @@ impl Host {
             recent_minutes: cx.timelines.recent(cx.now),
             group_minutes: cx.timelines.recent_by_group(cx.now),
             departures: Box::new(self.departures()),
+            record_wait: self.record_wait(),
         }
     }
 }

@@ -24,7 +24,7 @@ impl UnknownMatches {
         self.0.retain(|_, &mut (_, at)| cx.now - at < ARCHIVE_ANSWER_KEPT_FOR);
         let in_archive = self.0.get(&room).map_or(InArchive::Unknown, |it| it.0);
         let answer = match (in_archive, Needs::met_by(cx.out.edge_format(edge))) {
-            (InArchive::Unknown | InArchive::Unlikely, _) => {
+            (InArchive::Unknown, _) => {
                 cx.ask_archive(room, SEALED_TERM);
                 ToEdge::Closed { feed, why: FeedCloseReason::NotLeader { hint: None } }
             }

@@ -70,7 +70,7 @@ impl Leading<'_> {
             _ if self.leader.hear_archive(self.cx.now, id, answer) => {}
             InArchive::Yes => self.release_archived(id),
             InArchive::No => _ = self.leader.reserved.insert(id, self.cx.now + RESERVATION),
-            InArchive::Unlikely | InArchive::Unknown => {}
+            InArchive::Unknown => {}
         }
     }
 

@@ -23,6 +23,9 @@ const LAST_CLAIMS_WITHIN: Duration = Duration::from_secs(2);
 
 const ASK_ARCHIVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
+/// `health` names a group whose hold has waited this long for the archive.
+const ARCHIVE_IS_LATE_AFTER: Duration = Duration::from_secs(3);
+
 /// What becomes of a held room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -45,12 +48,9 @@ pub struct Hearing {
     timed_at: Time,
     log_time_at: Time,
     ahead_at: Option<Time>,
-    /// The archive's last answer about the match, and when to ask if that was not final.
-    in_archive: Option<InArchive>,
+    in_archive: InArchive,
     ask_archive_at: Time,
-    needs_the_archive: bool,
-    /// Since when a seat has been back, and only a silent host could say that the match has not ended.
-    awaits_a_host_since: Option<Time>,
+    began: Time,
     pub is_decided: bool,
 }
 
@@ -65,39 +65,24 @@ impl Hearing {
             timed_at: now,
             log_time_at: now + LOG_TIME_EVERY,
             ahead_at: None,
-            in_archive: None,
+            in_archive: InArchive::Unknown,
             ask_archive_at: now,
-            needs_the_archive: false,
-            awaits_a_host_since: None,
+            began: now,
             is_decided: false,
         }
     }
 
     pub fn on_archive_answer(&mut self, now: Time, answer: InArchive) {
-        (self.in_archive, self.ask_archive_at) = (Some(answer), now + ASK_ARCHIVE_AGAIN_AFTER);
+        (self.in_archive, self.ask_archive_at) = (answer, now + ASK_ARCHIVE_AGAIN_AFTER);
     }
 
-    /// A confirmed room does not wait for the answer, but one that comes in time can still expose a backup.
     pub fn should_ask_archive(&self, now: Time) -> bool {
-        self.in_archive != Some(InArchive::No) && now >= self.ask_archive_at
+        self.in_archive == InArchive::Unknown && now >= self.ask_archive_at
     }
 
-    /// Whether the archive's answer is needed, and it has been unreadable.
+    /// Whether the archive has been too slow to say that the match has not ended, or cannot be read.
     pub fn waits_for_archive(&self) -> bool {
-        self.needs_the_archive && self.in_archive.is_some()
-    }
-
-    /// Whether the match may have ended in a history that is lost, for all that its seats and the archive have said.
-    fn may_have_ended(&self, room: &Room, has_heard_all: bool) -> bool {
-        // A player who joins afresh may have seen the end, and is at the end of a lobby's log all the same.
-        let is_confirmed =
-            !self.claims.confirming.is_empty() && (room.has_started() || has_heard_all);
-        match self.in_archive {
-            Some(InArchive::No) => false,
-            // The other copies may have gone back to backups too.
-            Some(InArchive::Unlikely) if has_heard_all => false,
-            _ => !is_confirmed,
-        }
+        self.in_archive == InArchive::Unknown && self.timed_at - self.began >= ARCHIVE_IS_LATE_AFTER
     }
 
     /// Adds the time since the last call to what is logged, and returns whether the total should be.
@@ -118,11 +103,13 @@ impl Hearing {
 
     /// What becomes of the room, if that can be said by now.
     pub fn verdict(&mut self, now: Time, room: &Room, held: &Held) -> Option<Verdict> {
-        let has_heard_all = self.claims.attached.covers(room.seats_to_hear());
-        self.needs_the_archive = self.may_have_ended(room, has_heard_all);
-        if self.in_archive == Some(InArchive::Yes) {
-            return Some(Verdict::Release);
+        // If the disks are backups, the match may have ended since, and no player need come back to say so.
+        match self.in_archive {
+            InArchive::Yes => return Some(Verdict::Release),
+            InArchive::Unknown => return None,
+            InArchive::No => {}
         }
+        let has_heard_all = self.claims.attached.covers(room.seats_to_hear());
         if self.claims.is_anyone_ahead() {
             let waited = now - *self.ahead_at.get_or_insert(now);
             let is_due = has_heard_all || waited >= LAST_CLAIMS_WITHIN;
@@ -134,15 +121,6 @@ impl Hearing {
         if is_unconfirmed && is_overdue && !has_heard_all && !room.may_be_deserted() {
             return Some(Verdict::CutOff(CutOffReason::Unconfirmed));
         }
-        // Players must not wait for ever for a dead host. If it has a result, that outranks the cut-off.
-        let awaits_a_host = self.needs_the_archive && self.in_archive == Some(InArchive::Unlikely);
-        if awaits_a_host
-            && !self.claims.attached.is_empty()
-            && now - *self.awaits_a_host_since.get_or_insert(now) >= OBJECTIONS_WITHIN
-            && is_overdue
-        {
-            return Some(Verdict::CutOff(CutOffReason::Unconfirmed));
-        }
         let has_waited = match is_unconfirmed {
             true => is_overdue,
             false => {
@@ -150,8 +128,7 @@ impl Hearing {
                     && (is_overdue || !room.would_end_with_only(self.claims.attached))
             }
         };
-        // Nobody returns to a match that has ended, so an old backup could end it again.
-        if !(has_heard_all || has_waited) || self.needs_the_archive {
+        if !(has_heard_all || has_waited) {
             return None;
         }
         // No majority of disks has that turn, so the seat may have had another in its place.

@@ -17,6 +17,8 @@ use std::time::Duration;
 fn context(me: u32) -> Context {
     let mut cx = rig::context(me);
     cx.formats.advance_to(Format::NEWEST, &mut cx.wal, &mut cx.out);
+    // Its record in the store has been read.
+    cx.witness = Default::default();
     cx
 }
 

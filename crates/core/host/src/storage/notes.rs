@@ -12,7 +12,8 @@ use crate::cell::register::Register;
 use crate::ids::BatchNumber;
 use crate::recovery::answer::Tombstone;
 use crate::recovery::caveats::Caveats;
-use ironfield_protocol::format::Needs;
+use crate::storage::due_age::DueAge;
+use ironfield_protocol::format::{Needs, OptionalSince};
 use ironfield_protocol::{FoundingId, GroupId, Link, MatchId, NodeId, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -87,6 +88,8 @@ pub struct HostNote {
     pub owned_up: Incarnation,
     /// The last batch of each of the latest runs before this one.
     pub earlier_runs: Vec<Stamp>,
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub due_age: DueAge,
 }
 
 /// What the notes of a running host say, as they were last written.
@@ -124,6 +127,10 @@ impl Notes {
     /// The age of the present incarnation, with the batches that are still to be synced.
     pub fn age(&self) -> Age {
         self.host.register.ages.of(self.me).age_of(self.host.incarnation)
+    }
+
+    pub fn due_age(&self) -> DueAge {
+        self.host.due_age
     }
 
     pub fn owned_up(&self) -> Incarnation {

@@ -20,6 +20,7 @@ use crate::recovery::answer::Tombstone;
 use crate::recovery::caveats::Caveats;
 use crate::recovery::damage::{Damage, Extent};
 use crate::storage::doubt::{Doubt, Loss};
+use crate::storage::due_age::DueAge;
 use crate::storage::logged_tablets::{Logged, LoggedTablets};
 use crate::storage::notes::{Note, Notes, Stamp, Witnessed};
 use bytes::Bytes;
@@ -320,7 +321,9 @@ impl Wal {
     }
 
     pub fn set_incarnation(&mut self, incarnation: Incarnation) {
-        self.notes.host.incarnation = incarnation;
+        if std::mem::replace(&mut self.notes.host.incarnation, incarnation) != incarnation {
+            self.notes.host.due_age.begin_incarnation();
+        }
         self.note_host();
         self.doubt.iter_mut().for_each(|doubt| doubt.add(incarnation));
         self.repeat_doubt();
@@ -398,6 +401,13 @@ impl Wal {
         let ages = std::mem::take(&mut self.notes.host.register.ages);
         self.notes.host.register = Register { ages, ..register };
         self.note_host();
+    }
+
+    pub fn set_due_age(&mut self, due_age: DueAge) {
+        if due_age != self.notes.host.due_age && Needs::<4>::met_by(self.format).is_some() {
+            self.notes.host.due_age = due_age;
+            self.note_host();
+        }
     }
 
     pub fn set_proposal(&mut self, proposal: Register) {

@@ -1,13 +1,15 @@
-//! The cell's bucket as a witness of how far this host's disk has come.
+//! The cell's store as a witness of how far this host's disk has come.
 //!
-//! The other hosts are witnesses too ([`ages`](crate::cell::ages)), but they forget what they have heard if they
-//! all go back to backups together. The bucket is like one more peer, which hears a frame every few seconds and is in
+//! The other hosts are witnesses too ([`ages`](crate::cell::ages)), but they lose what they have heard if they
+//! all go back to backups together. The store is like one more peer, which hears a frame every few seconds and is in
 //! no backup. `journal/witness.md` has the argument.
 
+use crate::api::call::RecordWait;
 use crate::cell::ages::{Age, Past};
 use crate::cell::incarnation::Incarnation;
 use crate::cell::register::Register;
-use crate::interface::Job;
+use crate::interface::{Job, StoredRecord};
+use crate::storage::due_age::RecentAges;
 use crate::storage::notes::Notes;
 use crate::storage::wal::Wal;
 use bytes::Bytes;
@@ -19,13 +21,10 @@ use std::time::Duration;
 /// The least time between two of a host's requests. A backup that lacks less than this may pass.
 const ASK_EVERY: Duration = Duration::from_secs(2);
 
-/// How long surveys wait for a bucket that does not answer. Matches must not depend on it.
-const AWAITED_FOR: Duration = Duration::from_secs(5);
-
 /// How many earlier disks a record remembers. One that it has dropped is judged by the latest.
 const EARLIER_MAX: usize = 16;
 
-/// What a host keeps in the bucket: an age that it has synced.
+/// What a host keeps in the store: an age that it has synced.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AgeRecord {
     founding: FoundingId,
@@ -56,6 +55,12 @@ impl AgeRecord {
         let (body, &digest) = bytes.split_last_chunk()?;
         let (_, record) = Format::REHEARSAL.read_tagged(body).ok()?;
         (Digest::of(body) == Digest(digest)).then_some(record)
+    }
+
+    /// Whether the store has heard of this age, or of a later one in the same history.
+    fn has_reached(&self, (incarnation, age): (Incarnation, Age)) -> bool {
+        let mut histories = self.earlier.iter().chain([&self.latest]).map(|it| &it.history);
+        histories.any(|it| it.age_of(incarnation) >= age || incarnation < it.horizon())
     }
 
     /// How far the disk that a run has started on must have come. What was saved in a trial of backups is no
@@ -92,32 +97,54 @@ impl DiskProgress {
     }
 }
 
-/// One run's dealings with the bucket. It reads its record once, and from then on only writes it.
+/// What a host's replicas need of its record.
+#[derive(Clone, Copy)]
+pub struct Reliance {
+    /// Whether a replica is known to have lost an unknown amount, and has yet to be repaired.
+    pub awaits_repair: bool,
+    /// Whether a replica has yet to recover, and only the record can show that its log is not a backup's.
+    pub is_unproven: bool,
+}
+
+/// One run's dealings with the store. It reads its record, and from then on only writes it.
 #[derive(Default)]
 pub struct Witness {
-    /// Set if there is a bucket, until it has said what it holds.
-    is_unread: bool,
-    /// Since when a survey has waited for that.
-    awaited_since: Option<Time>,
-    /// The age that the bucket is known to hold.
+    /// Why the record has yet to vouch for the disk, if it has.
+    wait: Option<RecordWait>,
+    recent_ages: RecentAges,
+    /// The age that the store is known to hold.
     recorded: (Incarnation, Age),
     /// Whether a replica awaited repair then, so that this age does not count against every disk.
     is_provisional: bool,
     /// What it last recorded while no replica awaited repair, and then of each disk since.
     before_repair: DiskProgress,
     during_repair: Vec<DiskProgress>,
-    /// When the next request may be made. It is `None` while one is unfinished, and if there is no bucket.
+    /// When the next request may be made. It is `None` while one is unfinished.
     next_request: Option<Time>,
 }
 
 impl Witness {
-    pub fn new(exists: bool, now: Time) -> Witness {
-        Witness { is_unread: exists, next_request: exists.then_some(now), ..Witness::default() }
+    pub fn new(now: Time) -> Witness {
+        Witness { wait: Some(RecordWait::Unread), next_request: Some(now), ..Witness::default() }
+    }
+
+    pub fn wait(&self) -> Option<RecordWait> {
+        self.wait
+    }
+
+    /// Notes on the disk the age that it had `lag` ago.
+    pub fn raise_due_age(&mut self, now: Time, lag: Duration, wal: &mut Wal) {
+        if wal.is_logged(1)
+            && let Some(age) = self.recent_ages.advance(now, wal.saved_age, lag)
+        {
+            wal.set_due_age(wal.notes.due_age().raised_to(age));
+        }
     }
 
     /// The request that is due, if any is. Nothing is written before the read, or an old disk would replace the
-    /// evidence against it. While a replica `awaits_repair`, the record also keeps what it said before that, by which
-    /// to judge the newer disk that an operator may bring back.
+    /// evidence against it. An overdue record is not replaced either, but read again, since that shows a new mark.
+    /// While a replica awaits repair, the record also keeps what it said before that, by which to judge the newer disk
+    /// that an operator may bring back.
     pub fn request(
         &mut self,
         now: Time,
@@ -132,12 +159,12 @@ impl Witness {
             && (wal.saved_age > self.recorded
                 || wal.saved_age == self.recorded && self.is_provisional && !awaits_repair)
             && Needs::<3>::met_by(wal.format).is_some();
-        self.next_request.take_if(|at| now >= *at && (self.is_unread || has_news))?;
+        self.next_request.take_if(|at| now >= *at && (self.wait.is_some() || has_news))?;
         let history = wal.notes.register().ages.of(host).clone();
         let latest = DiskProgress { owned_up: wal.notes.owned_up(), history, saved: wal.saved_age };
         let earlier = if awaits_repair { self.earlier_than(&latest) } else { Vec::new() };
         let record = AgeRecord { founding, host, earlier, latest };
-        let to_store = (!self.is_unread).then(|| record.encode(wal.format));
+        let to_store = self.wait.is_none().then(|| record.encode(wal.format));
         Some(Job::Witness { founding, to_store })
     }
 
@@ -154,30 +181,31 @@ impl Witness {
         &mut self,
         now: Time,
         host: NodeId,
-        wal: &Wal,
-        awaits_repair: bool,
-        held: Option<Bytes>,
+        wal: &mut Wal,
+        Reliance { awaits_repair, is_unproven }: Reliance,
+        stored: Option<StoredRecord>,
     ) -> Option<Register> {
         self.next_request = Some(now + ASK_EVERY);
-        let (held, founding) = (held?, wal.notes.register().founding?);
-        let was_unread = std::mem::take(&mut self.is_unread);
+        let (StoredRecord { mark, bytes }, founding) = (stored?, wal.notes.register().founding?);
+        let due = wal.notes.due_age().in_store(mark);
+        wal.set_due_age(due);
         let record =
-            AgeRecord::decode(&held).filter(|it| (it.founding, it.host) == (founding, host))?;
+            AgeRecord::decode(&bytes).filter(|it| (it.founding, it.host) == (founding, host));
+        let was_read = self.wait.is_some();
+        let is_overdue =
+            due.at_start.1 > 0 && !record.as_ref().is_some_and(|it| it.has_reached(due.at_start));
+        self.wait = (was_read && is_overdue && is_unproven).then_some(RecordWait::Overdue);
+        let record = record?;
         let mut all = record.earlier.iter().chain([&record.latest]).cloned();
         (self.before_repair, self.during_repair) = (all.next()?, all.collect());
         let progress =
-            if was_unread { record.expected_of(&wal.notes, awaits_repair) } else { &record.latest };
-        if was_unread && progress.is_overtaken(&wal.notes) {
-            tracing::info!("every group here has gone on since the bucket's record of this disk");
+            if was_read { record.expected_of(&wal.notes, awaits_repair) } else { &record.latest };
+        if was_read && progress.is_overtaken(&wal.notes) {
+            tracing::info!("every group here has gone on since the store's record of this disk");
             return None;
         }
         self.recorded = progress.saved;
         self.is_provisional = *progress != self.before_repair;
-        was_unread.then(|| progress.as_register(founding, host))
-    }
-
-    /// Whether a survey that would rely on an unproven disk should wait a little longer for the bucket.
-    pub fn is_awaited(&mut self, now: Time) -> bool {
-        self.is_unread && now - *self.awaited_since.get_or_insert(now) < AWAITED_FOR
+        was_read.then(|| progress.as_register(founding, host))
     }
 }

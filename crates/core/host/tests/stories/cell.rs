@@ -37,6 +37,8 @@ pub struct Disk {
     pub damaged_end: Vec<u8>,
     /// The restart marker that the last run left.
     pub marker: Option<Marker>,
+    /// The host's record in the store, in the stories whose store goes back with the disks.
+    pub age_record: Vec<u8>,
 }
 
 struct Exported {
@@ -102,10 +104,15 @@ pub struct Cell {
     /// What each host has recorded in the bucket, and how many requests they have made of it.
     pub age_records: BTreeMap<NodeId, Vec<u8>>,
     pub witness_requests: usize,
+    /// Unless this is set, the records are in every backup, so that only a hold can expose one.
+    pub has_a_separate_store: bool,
     /// These hosts' requests for their records fail.
     pub far_from_the_bucket: BTreeSet<NodeId>,
-    /// Whether one folder of the archive is out of reach.
-    pub archive_lacks_a_host: bool,
+    /// How often the operator has given `accept-archive`.
+    pub store_mark: u64,
+    /// How long the archive takes to say whether it has a match, and the answers that are on their way.
+    pub question_time: Duration,
+    answering: VecDeque<(Time, NodeId, Done)>,
     pub archived: BTreeSet<MatchId>,
     /// Those of them that came with their turns.
     pub replays: BTreeSet<MatchId>,
@@ -363,6 +370,9 @@ impl Cell {
         let synced: Vec<_> = self.syncing.extract_if(.., |it| it.0 <= self.now).collect();
         for (_, host, batch) in synced {
             self.give(host, Input::Logged(batch));
+        }
+        while let Some((_, host, done)) = self.answering.pop_front_if(|it| it.0 <= self.now) {
+            self.give(host, Input::Done(done));
         }
         let mut effects = Vec::new();
         for (&id, host) in &mut self.hosts {
@@ -660,21 +670,33 @@ impl Cell {
             }
             Job::Witness { to_store, .. } => {
                 self.witness_requests += 1;
+                let record = match self.has_a_separate_store {
+                    true => self.age_records.get(&host).cloned().unwrap_or_default(),
+                    false => self.disks[&host].age_record.clone(),
+                };
                 let is_reached = !self.far_from_the_bucket.contains(&host);
-                self.age_records
-                    .extend(to_store.filter(|_| is_reached).map(|it| (host, it.into())));
-                let held = self.age_records.get(&host).cloned().unwrap_or_default();
-                Done::Witnessed(is_reached.then(|| held.into()))
+                match to_store.clone().filter(|_| is_reached).map(Vec::from) {
+                    Some(new) if self.has_a_separate_store => {
+                        _ = self.age_records.insert(host, new)
+                    }
+                    Some(new) => self.disks.get_mut(&host).unwrap().age_record = new,
+                    None => {}
+                }
+                let bytes = to_store.unwrap_or(record.into());
+                Done::Witnessed(is_reached.then_some(StoredRecord { mark: self.store_mark, bytes }))
             }
-            Job::AskArchive { room, term, .. } => {
+            Job::AskArchive { room, term } => {
                 self.archive_questions += 1;
                 let answer = match self.archived.contains(&room) {
                     _ if self.archive_is_down => InArchive::Unknown,
                     true => InArchive::Yes,
-                    false if self.archive_lacks_a_host => InArchive::Unlikely,
                     false => InArchive::No,
                 };
-                Done::ArchiveAnswered { room, term, answer }
+                let done = Done::ArchiveAnswered { room, term, answer };
+                if !self.question_time.is_zero() {
+                    return self.answering.push_back((self.now + self.question_time, host, done));
+                }
+                done
             }
             Job::Read { token, ref segments, .. } if self.repairs_fail => {
                 Done::Read { token, blocks: Err(segments[0]) }

@@ -935,75 +935,31 @@ fn recorded_turns_are_never_in_doubt() {
 }
 
 #[test]
-fn one_silent_folder_stops_no_match_to_which_players_return() {
-    let mut story = Story::paused();
-    story.cell.archive_lacks_a_host = true;
-    story.cut_power();
-    story.assert_held_for(610);
-    (0..3).for_each(|seat| story.claim(seat, None));
-    story.assert_goes_on_within(1);
-}
-
-/// A paused match has ended since the backups, and a dead host has the only copy of its result.
-fn with_a_result_out_of_reach() -> Story {
-    let mut story = Story::paused();
-    let backups = story.cell.disks.clone();
-    story.call(Call::End(story.id)).unwrap();
-    story.cell.run_ms(2000);
-    assert!(story.cell.archived.remove(&story.id));
-    story.cell.archive_lacks_a_host = true;
-    story.restore(backups);
-    story
-}
-
-#[test]
-fn a_player_who_joins_afresh_does_not_revive_a_match_whose_result_is_on_a_dead_host() {
-    for does_the_host_return in [false, true] {
-        let mut story = with_a_result_out_of_reach();
-        story.attach(0, None, None);
-        story.assert_held_for(590);
-        if does_the_host_return {
-            story.cell.archived.insert(story.id);
-            story.cell.idle_s(2);
-            assert_eq!(story.call(Call::Inspect(story.id)), Err(Refusal::Archived));
-        } else {
-            assert_eq!(story.cut_off_within(12).reason, CutOffReason::Unconfirmed);
-        }
-    }
-}
-
-#[test]
-fn one_player_does_not_start_a_lobby_again_whose_result_may_be_on_a_dead_host() {
+fn one_player_does_not_start_a_lobby_again_while_the_store_is_down() {
     let mut story = Story::unstarted();
-    story.cell.archive_lacks_a_host = true;
+    story.cell.archive_is_down = true;
     story.cut_power();
     story.attach(0, Some(0), None);
-    story.assert_held_for(500);
-    story.cell.archive_lacks_a_host = false;
+    story.assert_held_for(700);
+    story.cell.archive_is_down = false;
     story.assert_goes_on_within(2);
 }
 
-/// A known issue. The hosts see the same if the match has ended, and these disks are backups of its lobby.
 #[test]
-#[should_panic(expected = "a true power cut has cost the match")]
-fn a_lobby_with_a_no_show_outlasts_a_power_cut_that_another_host_does_not() {
-    let mut story = Story::unstarted();
-    story.cell.archive_lacks_a_host = true;
-    story.cut_power();
-    story.attach(0, Some(0), None);
-    story.assert_held_for(590);
-    story.cell.idle_s(12);
-    assert_eq!(story.status().cut_off, None, "a true power cut has cost the match");
-}
-
-/// A known issue. The hosts see the same in `one_silent_folder_stops_no_match_to_which_players_return`.
-#[test]
-#[should_panic(expected = "an ended match goes on")]
-fn a_match_whose_result_is_on_a_dead_host_is_not_revived_though_every_seat_joins_afresh() {
-    let mut story = with_a_result_out_of_reach();
-    (0..3).for_each(|seat| story.attach(seat, None, None));
-    story.cell.idle_s(2);
-    assert!(story.status().held, "an ended match goes on");
+fn an_ended_match_is_not_revived_while_the_store_is_down_whoever_returns() {
+    for from_where_the_backups_end in [false, true] {
+        let mut story = Story::paused();
+        let backups = story.cell.disks.clone();
+        story.call(Call::End(story.id)).unwrap();
+        story.cell.run_ms(2000);
+        story.cell.archive_is_down = true;
+        let next_turn = Some(story.restore(backups)).filter(|_| from_where_the_backups_end);
+        (0..3).for_each(|seat| story.claim(seat, next_turn));
+        story.assert_held_for(700);
+        story.cell.archive_is_down = false;
+        story.cell.idle_s(2);
+        assert_eq!(story.call(Call::Inspect(story.id)), Err(Refusal::Archived));
+    }
 }
 
 #[test]
@@ -1027,12 +983,14 @@ fn a_seat_that_comes_with_lost_turns_after_the_hold_is_sent_away_and_named_in_th
 }
 
 #[test]
-fn a_confirmed_match_needs_no_archive() {
+fn a_confirmed_match_waits_for_the_store_and_then_plays_at_once() {
     let mut story = Story::playing();
     story.cell.archive_is_down = true;
     let end = story.cut_power();
     (0..3).for_each(|seat| story.claim(seat, Some(end)));
-    story.assert_plays_within(1);
+    story.assert_held_for(700);
+    story.cell.archive_is_down = false;
+    story.assert_plays_within(2);
 }
 
 #[test]

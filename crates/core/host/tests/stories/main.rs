@@ -22,6 +22,7 @@ mod lost_segments;
 mod many_keys;
 mod officials;
 mod orders;
+mod outages;
 mod placement;
 mod reach;
 mod rejoining;

@@ -1,10 +1,8 @@
 //! A group goes on from a log that is older than the archive.
 
 use crate::cell::{Cell, create_call};
-use ironfield_core_host::{Call, Config, Refusal, Reply};
-use ironfield_protocol::format::Format;
-use ironfield_protocol::upstream::ToHost;
-use ironfield_protocol::{MatchId, MatchSpec, NodeId, Seat};
+use ironfield_core_host::{Call, Refusal, Reply};
+use ironfield_protocol::{MatchId, MatchSpec, NodeId};
 
 fn create(id: MatchId) -> Call {
     create_call(id, MatchSpec { start_timeout_s: 0, ..MatchSpec::default() })
@@ -41,7 +39,6 @@ fn a_create_that_is_retried_after_its_group_has_forgotten_the_match_does_not_mak
     assert!(retry(never_made).is_ok());
 }
 
-/// With an archive in folders, the death that interrupts a create also keeps the archive from answering.
 #[test]
 fn a_create_that_a_death_interrupts_needs_no_archive_however_old_its_group_is() {
     let mut cell = Cell::configured(3, |config| {
@@ -57,30 +54,4 @@ fn a_create_that_a_death_interrupts_needs_no_archive_however_old_its_group_is() 
     cell.archive_is_down = true;
     cell.run_ms(2000);
     assert!(matches!(answers(&mut cell, [a, b], create(id))[..], [Ok(_)]));
-}
-
-/// The known issue `unlinked-seats-await-the-bucket`. No seat confirms the log, so the match may have ended.
-#[test]
-#[should_panic(expected = "the match waits for the bucket")]
-fn seats_that_send_no_link_play_on_in_format_2_after_a_power_cut_that_takes_the_bucket() {
-    let plays_on = |configure: fn(&mut Config), is_bucket_down: bool| {
-        let mut cell = Cell::configured(3, configure);
-        let (id, hosts) = cell.play();
-        (cell.players_stay_away, cell.archive_is_down) = (true, is_bucket_down);
-        hosts.into_iter().for_each(|host| cell.start(host));
-        cell.run_ms(10_000);
-        let (feed, seen) = (cell.feed(), cell.turns.len());
-        for seat in [Seat(0), Seat(1)] {
-            let (next_turn, (epoch, generation, link, login)) =
-                (Some(seen as u32), Default::default());
-            let attach =
-                ToHost::Attach { feed, seat, conn: 7, epoch, generation, next_turn, link, login };
-            cell.tell(cell.raft_leaders(id)[0], &attach);
-        }
-        cell.idle_s(60);
-        cell.turns.len() > seen
-    };
-    let format_2 = |config: &mut Config| config.format_max = Format(2);
-    assert!(plays_on(|_| {}, true) && plays_on(format_2, false));
-    assert!(plays_on(format_2, true), "the match waits for the bucket");
 }

@@ -1,43 +1,52 @@
-//! A cell's bucket remembers how far each disk had come, when every host has forgotten.
+//! A cell's store remembers how far each disk had come, when every host has forgotten.
 
 use crate::cell::{Cell, Disk, create_call};
 use crate::sealing::seal;
-use ironfield_core_host::{Call, Order, Refusal, Reply};
-use ironfield_protocol::format::Format;
+use ironfield_core_host::{Call, Config, Order, Refusal, Reply};
 use ironfield_protocol::{MatchId, NodeId, PassGeneration, Seat};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+pub const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
-fn playing() -> (Cell, MatchId) {
-    let mut cell = Cell::configured(3, |config| config.has_bucket = true);
+/// A cell whose store is in no backup.
+pub fn with_a_store(hosts: u32, configure: fn(&mut Config)) -> Cell {
+    let mut cell = Cell::default();
+    (cell.configure, cell.has_a_separate_store) = (Some(configure), true);
+    cell.disks.extend((1..=hosts).map(|id| (NodeId(id), Disk::default())));
+    (1..=hosts).for_each(|id| cell.start(NodeId(id)));
+    cell.run_ms(1000);
+    cell
+}
+
+pub fn playing() -> (Cell, MatchId) {
+    let mut cell = with_a_store(3, |_| {});
     let (id, _) = cell.play();
     cell.run_ms(5000);
     (cell, id)
 }
 
 /// A match that has gone on for three seconds since a backup of every disk.
-fn backed_up() -> (Cell, MatchId, BTreeMap<NodeId, Disk>) {
+pub fn backed_up() -> (Cell, MatchId, BTreeMap<NodeId, Disk>) {
     let (mut cell, id) = playing();
     let backups = cell.disks.clone();
     cell.run_ms(3000);
     (cell, id, backups)
 }
 
-fn reboot(cell: &mut Cell) {
+pub fn reboot(cell: &mut Cell) {
     HOSTS.into_iter().for_each(|host| cell.start(host));
 }
 
 /// Reboots every machine on its backup. No player returns.
-fn restore(cell: &mut Cell, backups: &BTreeMap<NodeId, Disk>) {
+pub fn restore(cell: &mut Cell, backups: &BTreeMap<NodeId, Disk>) {
     (cell.disks, cell.players_stay_away) = (backups.clone(), true);
     reboot(cell);
 }
 
 /// The group must wait for an operator, and never have let an edge in.
 #[track_caller]
-fn assert_is_exposed(cell: &mut Cell, id: MatchId) {
+pub fn assert_is_exposed(cell: &mut Cell, id: MatchId) {
     let opened = cell.heads.len();
     cell.run_ms(12_000);
     assert_eq!(cell.heads.len(), opened, "a match is served from backups");
@@ -46,7 +55,7 @@ fn assert_is_exposed(cell: &mut Cell, id: MatchId) {
 }
 
 #[track_caller]
-fn assert_plays_within(cell: &mut Cell, ms: u32) {
+pub fn assert_plays_within(cell: &mut Cell, ms: u32) {
     let before = cell.turns.len();
     cell.run_ms(ms);
     assert!(cell.turns.len() > before + 5 && cell.cut_offs.is_empty(), "the match stands still");
@@ -61,6 +70,10 @@ fn backups_of_every_disk_stop_their_group_though_no_player_returns() {
     }
     cell.far_from_the_bucket = HOSTS.into();
     reboot(&mut cell);
+    let opened = cell.heads.len();
+    cell.run_ms(12_000);
+    assert_eq!(cell.heads.len(), opened, "a match is served from backups");
+    cell.far_from_the_bucket.clear();
     assert_is_exposed(&mut cell, id);
     assert!(seal(&mut cell, &HOSTS, id) > 0);
 }
@@ -78,7 +91,7 @@ fn backups_from_many_reboots_ago_are_exposed() {
 
 #[test]
 fn backups_revive_no_pass_of_a_lobby_in_which_nothing_else_has_happened() {
-    let mut cell = Cell::configured(3, |config| config.has_bucket = true);
+    let mut cell = with_a_store(3, |_| {});
     let Ok(Reply::Id(id)) = cell.call(HOSTS[0], Call::Allocate) else { panic!("no id") };
     cell.call(HOSTS[0], create_call(id, Default::default())).unwrap();
     cell.watch(id, HOSTS[0]);
@@ -142,23 +155,8 @@ fn one_backup_or_one_wiped_disk_in_a_power_cut_stops_nothing() {
 }
 
 #[test]
-fn a_bucket_that_is_down_delays_a_power_cut_by_five_seconds_and_a_rolling_reboot_not_at_all() {
-    let (mut cell, id) = playing();
-    cell.far_from_the_bucket = HOSTS.into();
-    for host in HOSTS {
-        cell.start(host);
-        assert_plays_within(&mut cell, 1500);
-        assert_eq!(cell.hold_from(host, id), Some(0));
-    }
-    HOSTS.into_iter().for_each(|host| cell.restart(host));
-    assert_plays_within(&mut cell, 3000);
-    reboot(&mut cell);
-    assert_plays_within(&mut cell, 8000);
-}
-
-#[test]
 fn a_bucket_that_has_been_down_since_a_restart_delays_no_new_group() {
-    let mut cell = Cell::configured(3, |it| (it.has_bucket, it.rooms_per_group) = (true, 1));
+    let mut cell = with_a_store(3, |it| it.rooms_per_group = 1);
     cell.play();
     cell.far_from_the_bucket = HOSTS.into();
     for host in HOSTS {
@@ -175,7 +173,6 @@ fn a_bucket_that_has_been_down_since_a_restart_delays_no_new_group() {
 #[test]
 fn a_new_cell_does_not_wait_for_its_bucket() {
     let mut cell = Cell::default();
-    cell.configure = Some(|config| config.has_bucket = true);
     cell.far_from_the_bucket = HOSTS.into();
     cell.disks = HOSTS.map(|host| (host, Disk::default())).into();
     reboot(&mut cell);
@@ -220,7 +217,7 @@ fn a_host_that_the_others_have_answered_still_waits_for_its_own_record() {
 #[test]
 fn a_record_that_is_missing_stale_damaged_or_anothers_accuses_no_disk() {
     cov_mark::check_count!(witness_showed_that_the_disk_is_old, 0);
-    let mut other = Cell::configured(3, |it| (it.has_bucket, it.seed) = (true, it.seed + 77));
+    let mut other = with_a_store(3, |it| it.seed += 77);
     other.play();
     other.run_ms(60_000);
     let (mut cell, _) = playing();
@@ -240,19 +237,14 @@ fn a_record_that_is_missing_stale_damaged_or_anothers_accuses_no_disk() {
 }
 
 #[test]
-fn a_host_makes_one_request_in_two_seconds_at_most_and_writes_nothing_in_an_older_format() {
+fn a_host_makes_one_request_in_two_seconds_at_most() {
     let (mut cell, _) = playing();
     let before = cell.witness_requests;
     cell.run_ms(20_000);
     assert!((24..=30).contains(&(cell.witness_requests - before)));
-
-    let mut cell = Cell::configured(3, |it| (it.has_bucket, it.format_max) = (true, Format(2)));
-    cell.play();
-    cell.run_ms(10_000);
-    assert_eq!((cell.witness_requests, cell.age_records.len()), (3, 0));
 }
 
-fn create(cell: &mut Cell) -> MatchId {
+pub fn create(cell: &mut Cell) -> MatchId {
     let Ok(Reply::Id(id)) = cell.call(HOSTS[0], Call::Allocate) else { panic!("no id") };
     cell.call(HOSTS[0], create_call(id, Default::default())).unwrap();
     id
@@ -331,6 +323,7 @@ fn a_match_that_is_made_before_the_bucket_answers_does_not_hide_the_backups() {
     assert_is_exposed(&mut cell, id);
 }
 
+/// The backups start beside a new store, and the cell later moves back to the former one.
 #[test]
 fn a_record_that_is_read_once_every_group_has_gone_on_stops_none_and_is_replaced() {
     for has_a_power_cut in [false, true] {
@@ -339,26 +332,15 @@ fn a_record_that_is_read_once_every_group_has_gone_on_stops_none_and_is_replaced
             reboot(&mut cell);
             assert_plays_within(&mut cell, 3000);
         }
-        cell.far_from_the_bucket = HOSTS.into();
+        let lost = std::mem::take(&mut cell.age_records);
         restore(&mut cell, &backups);
         cell.run_ms(9000);
-        let (id, lost) = (create(&mut cell), cell.age_records.clone());
-        cell.far_from_the_bucket.clear();
-        if has_a_power_cut {
-            reboot(&mut cell);
-        }
+        let id = create(&mut cell);
+        cell.age_records = lost.clone();
+        let start = if has_a_power_cut { Cell::start } else { Cell::restart };
+        HOSTS.into_iter().for_each(|host| start(&mut cell, host));
         cell.run_ms(9000);
         assert_eq!(cell.raft_leaders(id).len(), 1, "a match that has lost nothing stands still");
         assert!(HOSTS.iter().all(|host| cell.age_records[host] != lost[host]));
     }
-}
-
-/// A known issue. To wait any longer would make every match need the archive after a power cut.
-#[test]
-#[should_panic(expected = "a match is served from backups")]
-fn backups_are_exposed_though_the_bucket_is_down_when_their_hosts_start() {
-    let (mut cell, id, backups) = backed_up();
-    cell.far_from_the_bucket = HOSTS.into();
-    restore(&mut cell, &backups);
-    assert_is_exposed(&mut cell, id);
 }

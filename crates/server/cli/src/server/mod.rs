@@ -278,9 +278,8 @@ fn start_host(
     let has_ipv6 = TcpListener::bind((Ipv6Addr::LOCALHOST, 0)).is_ok();
     let local = advertise::from_this_machine(listener.local_addr()?, has_ipv6);
     membership.update(|view| view.set_local_peer_address(local.to_string()));
-    let has_bucket = !archive.store().is_folder();
     let config = ironfield_server_host::Config {
-        replica: ironfield_core_host::Config { has_bucket, ..host.replica(node) },
+        replica: host.replica(node),
         data,
         listener,
         membership: membership.clone(),

@@ -74,23 +74,30 @@ fn backups_of_every_disk_are_exposed_though_all_have_rebooted_and_no_player_retu
 }
 
 #[test]
-fn a_true_power_cut_is_not_taken_for_backups_and_needs_no_bucket() {
-    let (mut lab, s3) = cell_with_a_bucket();
+fn a_true_power_cut_is_not_taken_for_backups_and_waits_only_for_the_store() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let s3 = start_s3(&lab, address);
+    let mut lab = lab.with_cell("--archive s3://bucket");
     let Created { status, passes } = lab.api(1).create("duel", json!({}));
     let players = Vec::from_iter(passes.iter().map(|pass| play(pass, true)));
-    let (id, mut s3) = (status.id, Some(s3));
+    let (id, s3) = (status.id, s3);
     let advance = |lab: &Lab| {
         let turns = lab.api(1).status_once(id, |_| true).room.turns;
         lab.api(1).status_once(id, |status| status.room.turns > turns + 10);
     };
     advance(&lab);
     await_records(&lab);
-    for _with_the_bucket_and_then_without in 0..2 {
-        cut_power(&mut lab);
-        (1..=3).for_each(|host| lab.start(host));
-        advance(&lab);
-        drop(s3.take());
-    }
+    cut_power(&mut lab);
+    (1..=3).for_each(|host| lab.start(host));
+    advance(&lab);
+
+    drop(s3);
+    cut_power(&mut lab);
+    (1..=3).for_each(|host| lab.start(host));
+    (1..=3).for_each(|host| lab.await_problem(1, &format!("Host {host} has rebooted, and waits")));
+    let _s3 = start_s3(&lab, address);
+    advance(&lab);
     end(&lab.api(1), id);
     let worlds = Vec::from_iter(players.into_iter().map(|it| it.join().unwrap().hash()));
     assert_eq!(worlds, [worlds[0]; 2]);

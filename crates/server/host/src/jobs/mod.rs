@@ -58,7 +58,8 @@ const SPECTATORS: Class = class("read-spectators", 8, Some(64));
 /// Archiving is a class apart from downloads, so that a flood of downloads cannot keep ended
 /// matches on the replicas.
 const ARCHIVE: Class = class("archive", 10, Some(32));
-/// The bucket's record of this disk must not wait behind replays, since a round's end brings thousands.
+/// The store's record of this disk, and the questions of held rooms, must not wait behind replays, since a round's end
+/// brings thousands.
 const WITNESS: Class = class("witness", 5, None);
 const DOWNLOADS: Class = class("downloads", 12, Some(32));
 /// Reading segments for peers takes at most a quarter of a gigabit link.
@@ -190,11 +191,11 @@ impl Jobs {
                     archiver(ArchiveJob::Witness(job));
                 });
             }
-            Job::AskArchive { room, term, lost_hosts } => {
+            Job::AskArchive { room, term } => {
                 let archiver = self.archiver.clone();
-                run(&self.archive, move |reader| {
+                run(&self.witness, move |reader| {
                     let (answer, mailbox) = (InArchive::Unknown, reader.mailbox.clone());
-                    archiver(ArchiveJob::Ask(Question { room, lost_hosts, answer, term, mailbox }));
+                    archiver(ArchiveJob::Ask(Question { room, answer, term, mailbox }));
                 });
             }
         }

@@ -2,7 +2,7 @@
 //! holds, a result says what the seats said, and nobody comes back once the last player has left.
 
 use super::announcements::Announcements;
-use super::{BACKUP_REVIVES_A_PASS, Oracle, Verdict, require};
+use super::{BACKUP_PASSES, Oracle, Verdict, require};
 use crate::official::OfficialStep;
 use ironfield_core_host::{Announcement, Order};
 use ironfield_protocol::api::{MatchStatus, PauseCause};
@@ -155,7 +155,7 @@ impl Oracle {
     pub fn promise_of_pauses(&self, room: usize, promise: &'static str) -> &'static str {
         let at = self.models[room].orders.pause_ordered_at.filter(|_| self.is_rolled_back(room));
         if at.is_some_and(|at| self.may_have_lost_order(room, at)) {
-            BACKUP_REVIVES_A_PASS
+            BACKUP_PASSES
         } else {
             promise
         }

@@ -1,7 +1,7 @@
 //! The check for data that is damaged on every disk, which only an operator can settle, and for
 //! groups that cannot go on after such a loss.
 
-use super::{Evidence, Problem, ProblemName};
+use super::{Evidence, Problem, ProblemName, records};
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::GroupStatus;
 use std::collections::BTreeSet;
@@ -12,12 +12,14 @@ const NAMED_MAX: usize = 5;
 pub fn nothing_is_lost(evidence: &Evidence) -> Vec<Problem> {
     let mut problems = BTreeSet::new();
     for GroupStatus { id: group, stopped, .. } in evidence.groups() {
+        let stopped = stopped.filter(|_| !records::is_awaited_by(evidence, group));
         problems.extend(stopped.map(|matches| ProblemName::GroupStopped.says(format!("Group {group} stands still: part of its log may be damaged or gone on every disk that saved it. Bring back a disk that has it, or run `ironfield admin accept-damage {group}`, which cuts off its matches: {}.", counted(&matches)))));
     }
-    for view in evidence.cores().flat_map(|(_, core)| &core.groups) {
+    let views = evidence.cores().flat_map(|(id, core)| core.groups.iter().map(move |it| (id, it)));
+    for (host, view) in views {
         let group = view.id;
         if view.waits_for_archive {
-            problems.insert(ProblemName::GroupAwaitsArchive.says(format!("Group {group} is held, and stands still until the archive can be read, since that may have some of its matches. Mend the archive, or start the hosts that are down or accept their loss.")));
+            problems.insert(ProblemName::GroupAwaitsArchive.says(format!("Group {group} is recovering from a power cut, and is stalled until host {host} can read the store, which shows whether its matches have ended. Make the store reachable from that host.")));
         }
         if !view.turns_lost.is_empty() {
             problems.insert(ProblemName::TurnsLost.says(format!("Matches that cannot be archived, since no running host can read a segment with their turns: {}. Bring back a disk that has it, or run `ironfield admin accept-damage {group}`.", counted(&view.turns_lost))));

@@ -1,6 +1,6 @@
 //! The checks on groups: each has a lasting leader that saves turns, and three current replicas.
 
-use super::{Evidence, Problem, ProblemName};
+use super::{Evidence, Problem, ProblemName, records};
 use ironfield_core_host::{GroupView, RECENT_ELECTIONS, Role};
 use ironfield_protocol::api::GroupStatus;
 use ironfield_protocol::{GroupId, MatchId, NodeId};
@@ -120,6 +120,7 @@ pub fn none_waits_for_a_host(evidence: &Evidence) -> Vec<Problem> {
     for id in statuses(evidence).into_iter().flat_map(|group| group.waiting_for) {
         *awaited.entry(id).or_default() += 1;
     }
+    awaited.retain(|&host, _| !records::is_unread_by(evidence, host));
     let problems = awaited.into_iter().map(|(id, count)| {
         let advice = match evidence.hosts_that_hear(id).is_empty() {
             true => format!(

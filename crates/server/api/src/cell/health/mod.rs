@@ -14,6 +14,7 @@ mod nodes;
 pub mod places;
 mod play;
 mod problem;
+mod records;
 mod report;
 mod storage;
 #[cfg(test)]
@@ -53,6 +54,7 @@ const CHECKS: &[fn(&Evidence) -> Vec<Problem>] = &[
     nodes::clocks_agree,
     keys::all_are_read,
     keys::all_are_the_same,
+    records::disks_are_vouched_for,
     damage::nothing_is_lost,
     groups::none_waits_for_a_host,
     groups::all_make_progress,

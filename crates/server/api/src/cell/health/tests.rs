@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::admin::drain::objection;
-use ironfield_core_host::{GroupView, Health, HostView, Role};
+use ironfield_core_host::{GroupView, Health, HostView, RecordWait, Role};
 use ironfield_protocol::GroupId;
 use ironfield_protocol::api::{NodeState, NodeStatus};
 use ironfield_server_membership::{GroupLoad, Load};
@@ -56,6 +56,7 @@ fn sound_cell() -> Evidence {
             unix_s: Some(0),
             status: NodeStatus { info, state: NodeState::Ready, ..NodeStatus::default() },
             core: Some(Overview {
+                record_wait: None,
                 sealed_matches: Vec::new(),
                 kept_for_lost_turns: Vec::new(),
                 key_generation: 1,
@@ -363,4 +364,25 @@ fn the_minutes_that_a_restarted_host_had_counted_still_count_once() {
     core(&mut cell, 2).recent_minutes.played = 5;
     let play = play::of(&cell, None);
     assert_eq!((play.player_minutes, play.rough_minutes, play.rough_by_servers), (9, 4, 3));
+}
+
+#[test]
+fn a_wait_for_a_record_is_named_with_its_host_and_is_not_taken_for_damage() {
+    let cases = [
+        (RecordWait::Unread, ProblemName::RecordUnread),
+        (RecordWait::Overdue, ProblemName::RecordOverdue),
+    ];
+    for (wait, name) in cases {
+        let mut evidence = sound_cell();
+        for report in &mut evidence.reports {
+            let view = &mut report.core.as_mut().unwrap().groups[0];
+            (view.role, view.log_lost) = (Role::Recovering, wait == RecordWait::Overdue);
+            view.waiting_for.extend(Some(HOSTS[2]).filter(|_| wait == RecordWait::Unread));
+        }
+        evidence.reports[2].core.as_mut().unwrap().record_wait = Some(wait);
+        let problems = evidence.problems();
+        let names = Vec::from_iter(problems.iter().map(|it| it.name));
+        assert_eq!(names, [name, ProblemName::GroupsLeaderless]);
+        assert!(problems[0].text.starts_with("Host 3 "));
+    }
 }

@@ -5,7 +5,7 @@ use crate::rpc::leader::unexpected;
 use crate::{Host, Node, Result};
 use anyhow::Context;
 use bytes::Bytes;
-use ironfield_core_host::{Call, InArchive, Listing, Reply, SnapshotTask};
+use ironfield_core_host::{Call, InArchive, Listing, Reply, SnapshotTask, StoredRecord};
 use ironfield_server_archive::{Name, SnapshotFile};
 use ironfield_server_host::ArchiveJob;
 use std::sync::Arc;
@@ -45,7 +45,7 @@ impl Node {
     async fn archive(&self, job: ArchiveJob, slots: &Semaphore) {
         let Some(Host { archive, .. }) = &self.host else { return };
         let _slot = match job {
-            ArchiveJob::Evidence(_) | ArchiveJob::Witness(_) => None,
+            ArchiveJob::Evidence(_) | ArchiveJob::Witness(_) | ArchiveJob::Ask(_) => None,
             _ => slots.acquire().await.ok(),
         };
         match job {
@@ -80,16 +80,20 @@ impl Node {
                 }
             },
             ArchiveJob::Witness(mut job) => {
-                job.held = archive.store().witness(job.founding, job.to_store.take()).await;
+                let held = match archive.store().is_folder() {
+                    true => Some(job.to_store.take().unwrap_or_default()),
+                    false => archive.store().witness(job.founding, job.to_store.take()).await,
+                };
+                job.held = held.map(|bytes| StoredRecord { mark: 1, bytes });
             }
             ArchiveJob::Ask(mut question) => {
                 let id = question.room;
-                match archive.complete_match(self, id, &question.lost_hosts).await {
+                match archive
+                    .complete_match(self, id, &self.lost_hosts().await.unwrap_or_default())
+                    .await
+                {
                     Ok(true) => question.answer = InArchive::Yes,
                     Ok(false) => question.answer = InArchive::No,
-                    Err(_) if archive.is_unlikely_to_have(self, id).await => {
-                        question.answer = InArchive::Unlikely;
-                    }
                     Err(error) => {
                         tracing::warn!(%id, %error, "cannot look for a match in the archive")
                     }
