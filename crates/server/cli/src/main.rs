@@ -8,6 +8,7 @@ mod keys;
 mod remote;
 mod replay;
 mod server;
+mod store;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
@@ -32,13 +33,15 @@ const EXIT_OUSTED: u8 = 3;
 #[derive(Parser)]
 #[command(name = "ironfield", version = BUILD, args_override_self = true)]
 enum Command {
-    /// Try it all on this machine: three hosts, some bots and the console
+    /// Try it all on this machine: three hosts, a store, some bots and the console
     #[cfg(feature = "bots")]
     Dev(dev::Args),
     /// Run a host: it holds replicas of matches, and takes clients
     Host(Box<server::HostArgs>),
     /// Run a gateway: it only takes clients
     Gateway(Box<server::NodeArgs>),
+    /// Run a store: it keeps ended matches in one directory, where there is no S3 bucket
+    Store(store::Args),
     /// Make and rotate a cluster's keys
     #[command(subcommand)]
     Keys(keys::Command),
@@ -66,6 +69,7 @@ fn run() -> Result<ExitCode> {
         Command::Dev(args) => runtime()?.block_on(dev::run(args)),
         Command::Host(host) => server::run(&host.node, Some(&host.host)),
         Command::Gateway(node) => server::run(&node, None),
+        Command::Store(args) => store::run(args),
         Command::Keys(command) => keys::run(command),
         Command::Admin(args) => runtime()?.block_on(admin::run(args)),
         #[cfg(feature = "bots")]

@@ -1,4 +1,4 @@
-//! `ironfield dev`: three real hosts on this machine, a few matches between bots, and the console.
+//! `ironfield dev`: three real hosts and a store on this machine, a few matches between bots, and the console.
 
 mod bot;
 mod proxy;
@@ -78,7 +78,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     };
     let listener = listener.context("cannot listen on --port")?;
     let dir = tempfile::Builder::new().prefix("ironfield-dev-").tempdir()?;
-    println!("Starting three hosts in {}", dir.path().display());
+    println!("Starting a store and three hosts in {}", dir.path().display());
     let launch = Launch { browsers: true, ..Launch::new(std::env::current_exe()?, dir.path()) };
     let cluster = tokio::task::spawn_blocking(|| Cluster::start(launch)).await??;
     let client = |url: &String| Client::new(url, &cluster.access().key, None);
@@ -94,6 +94,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         _ = hangup.recv() => {}
     }
     dev.host_ids().for_each(|id| dev.cluster.kill(id));
+    dev.cluster.store().kill();
     println!("\nStopped. Nothing is left running.");
     Ok(ExitCode::SUCCESS)
 }

@@ -252,7 +252,7 @@ fn node_id(text: &str) -> Result<NodeId, String> {
     text.parse().ok().filter(|&id| id != NodeId(0)).ok_or("an id is a whole number above 0".into())
 }
 
-fn address(text: &str) -> Result<SocketAddr, String> {
+pub fn address(text: &str) -> Result<SocketAddr, String> {
     let address = text.parse::<SocketAddr>().ok().filter(|address| address.port() != 0);
     address.ok_or("expected an IP address and a fixed port, such as 127.0.0.1:7000".into())
 }

@@ -5,10 +5,10 @@ mod args;
 mod settings;
 mod shortage;
 
-pub use args::{HostArgs, NodeArgs};
+pub use args::{HostArgs, LogFormat, NodeArgs, address};
 
 use anyhow::{Context, Result};
-use args::{LogFormat, ReplicaArgs};
+use args::ReplicaArgs;
 use ironfield_protocol::Identity;
 use ironfield_server_api::telemetry::Metrics;
 use ironfield_server_api::{AUDIT_TARGET, AuditWriter, HostConfig};
@@ -85,7 +85,7 @@ fn lower_priority() {
 
 /// Starts logging to standard error. A thread of its own writes the lines, and drops some rather
 /// than let a blocked pipe stall a turn. Audit lines go past that thread, and are never dropped by it.
-fn start_log(format: LogFormat) -> WorkerGuard {
+pub fn start_log(format: LogFormat) -> WorkerGuard {
     let queue = NonBlockingBuilder::default().buffered_lines_limit(LOG_LINES_QUEUED_MAX);
     let (writer, guard) = queue.thread_name("logger").finish(std::io::stderr());
     let writer = (|| AuditWriter).with_filter(|line| line.target() == AUDIT_TARGET).or_else(writer);
@@ -248,7 +248,7 @@ async fn halted(membership: Membership) -> anyhow::Error {
     }
 }
 
-fn listen(flag: &str, address: SocketAddr) -> Result<TcpListener> {
+pub fn listen(flag: &str, address: SocketAddr) -> Result<TcpListener> {
     ironfield_server_net::listen(address, false)
         .with_context(|| format!("cannot listen on --{flag} {address}"))
 }

@@ -54,6 +54,11 @@ fn backups_that_no_host_notices_change_no_players_turn() {
     let backup = |host| cell.dir.path().join(format!("backup-{host}"));
     hosts.iter().for_each(|&host| cell.cluster.signal(host, libc::SIGSTOP));
     hosts.iter().for_each(|&host| disk::copy(&cell.data(host), &backup(host)).unwrap());
+    // The store goes back with the hosts, or its records would expose them.
+    let (store, store_backup) = (cell.cluster.store(), cell.dir.path().join("backup-store"));
+    store.signal(libc::SIGSTOP);
+    disk::copy(&store.objects(), &store_backup).unwrap();
+    store.signal(libc::SIGCONT);
     hosts.iter().for_each(|&host| cell.cluster.signal(host, libc::SIGCONT));
     let mut created = std::iter::repeat_with(|| cell.create(&spec(3))).take(50);
     let mut younger = created.find(|it| it.id.group() == game.id.group()).unwrap();
@@ -64,6 +69,9 @@ fn backups_that_no_host_notices_change_no_players_turn() {
     cell.cluster.cut_power().unwrap();
     let had = game.head();
     hosts.iter().for_each(|&host| disk::copy(&backup(host), &cell.data(host)).unwrap());
+    store.kill();
+    disk::copy(&store_backup, &store.objects()).unwrap();
+    store.restart().unwrap();
     cell.restart(&hosts);
 
     until("the match is cut off", || game.status().cut_off.is_some());

@@ -19,6 +19,7 @@ mod issue;
 mod node_certificate;
 pub mod pem_files;
 mod resumption;
+mod store_key;
 mod summary;
 mod tls;
 
@@ -27,6 +28,7 @@ pub use ironfield_transport_tls::trust::Trust;
 pub use issue::{Kind, RotationStep, add_names, rotate};
 pub use node_certificate::NodeCertificate;
 pub(crate) use node_certificate::Proof;
+pub use store_key::{STORE_BUCKET, StoreKey};
 pub use summary::KeysSummary;
 
 use crate::lock;
@@ -115,6 +117,7 @@ struct Loaded {
     api: ApiKeys,
     peer: Vec<Secret>,
     registry: Vec<Secret>,
+    store: Vec<StoreKey>,
     datagram: Vec<Secret>,
     tls: tls::Configs,
     trust: Trust,
@@ -135,6 +138,7 @@ impl Loaded {
             api: ApiKeys::read(dir)?,
             peer: derived(PEER_KEY_CONTEXT),
             registry: derived(REGISTRY_KEY_CONTEXT),
+            store: tickets.iter().map(StoreKey::derive).collect(),
             datagram: read_secrets(&dir.join(DATAGRAM_FILE))?,
             tls: tls::Configs::read(dir, &tickets)?,
             trust: tls::trust(&issue::trust_pem(dir)?).map_err(at(&dir.join(TRUST_FILE)))?,
@@ -262,6 +266,12 @@ impl Keys {
     /// What the records in etcd are signed with. These too follow from the ticket keys.
     pub fn registry_secrets(&self) -> ironfield_server_membership::Secrets {
         ironfield_server_membership::Secrets(lock(&self.0.loaded).registry.clone())
+    }
+
+    /// The access keys that `ironfield store` accepts, of which hosts use the first. They too follow from the
+    /// ticket keys.
+    pub fn store_keys(&self) -> Vec<StoreKey> {
+        lock(&self.0.loaded).store.clone()
     }
 
     /// The private X25519 keys that a datagram client may address.

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 pub struct Launch {
     /// The `ironfield` program.
     pub binary: PathBuf,
-    /// The folder that gets `keys/`, `data/`, `archive/` and `logs/`. All four are emptied at the
+    /// The folder that gets `keys/`, `data/`, `store/` and `logs/`. All four are emptied at the
     /// start.
     pub dir: PathBuf,
     pub shape: Shape,
@@ -47,6 +47,6 @@ impl Launch {
 
     /// Removes everything but the logs.
     pub fn clean(&self) -> std::io::Result<()> {
-        ["keys", "data", "archive"].iter().try_for_each(|it| disk::wipe(&self.dir.join(it)))
+        ["keys", "data", "store"].iter().try_for_each(|it| disk::wipe(&self.dir.join(it)))
     }
 }

@@ -10,6 +10,7 @@ mod markers;
 mod node;
 mod ports;
 mod stalls;
+mod store;
 
 pub use child::ChildGuard;
 pub use cores::Cores;
@@ -18,6 +19,7 @@ pub use markers::Markers;
 pub use node::{Node, Role};
 pub use ports::Ports;
 pub use stalls::StallWatch;
+pub use store::Store;
 
 use crate::api::{self, Access, Api};
 use crate::lock;
@@ -36,6 +38,8 @@ pub struct Cluster {
     /// This field comes first so that it is dropped first: the processes must be gone before their
     /// ports are released.
     processes: Vec<Mutex<Option<ChildGuard>>>,
+    store: Store,
+    keys: Keys,
     nodes: Vec<Node>,
     launch: Launch,
     access: Access,
@@ -54,14 +58,18 @@ impl Cluster {
         disk::wipe(&launch.dir.join("logs"))?;
         std::fs::create_dir_all(launch.dir.join("logs"))?;
         let keys_dir = launch.dir.join("keys");
-        let key = Keys::generate(&keys_dir, &[])?.api_key();
+        let keys = Keys::generate(&keys_dir, &[])?;
+        let key = keys.api_key();
         let trust_pem = std::fs::read_to_string(keys_dir.join(keys::TRUST_FILE))?;
         let (mut ports, sockets) = (Ports::default(), tempfile::tempdir()?);
         let nodes = node::lay_out(&launch, &mut ports, sockets.path())?;
         let urls = nodes.iter().filter(|it| it.role == Role::Host).map(|it| it.api.clone());
         let one_way = Duration::from_millis(launch.shape.round_trip_ms.into()) / 2;
         let open = |it: &Node| Some(DelayLine::open(it.delay_line?, it.peer_address, one_way));
+        let store_log = launch.dir.join("logs/store.log");
         let cluster = Cluster {
+            store: Store::new(&launch.binary, &launch.dir, ports.claim()?, store_log),
+            keys,
             _delay_lines: nodes.iter().filter_map(open).collect::<Result<_, _>>()?,
             access: Access { urls: urls.collect(), key, trust_pem },
             processes: nodes.iter().map(|_| Mutex::default()).collect(),
@@ -71,6 +79,7 @@ impl Cluster {
             _ports: ports,
             _fault_sockets: sockets,
         };
+        cluster.store.restart()?;
         cluster.nodes.iter().rev().try_for_each(|node| cluster.restart(node.id))?;
         cluster.servers().try_for_each(|node| cluster.await_ready(node.id))?;
         Ok(cluster)
@@ -88,6 +97,10 @@ impl Cluster {
 
     pub fn node(&self, id: NodeId) -> &Node {
         &self.nodes[id.0 as usize - 1]
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.store
     }
 
     pub fn access(&self) -> &Access {
@@ -143,7 +156,8 @@ impl Cluster {
     /// start.
     pub fn restart_with(&self, id: NodeId, adjust: impl FnOnce(&mut Command)) -> Result<()> {
         self.kill(id);
-        let mut command = self.node(id).command(&self.launch, &self.nodes)?;
+        let mut command = self.node(id).command(&self.launch, &self.nodes, &self.store.url())?;
+        command.envs(self.store.environment(&self.keys));
         self.markers.keep_for(&mut command);
         adjust(&mut command);
         let program = command.get_program().display().to_string();

@@ -73,26 +73,25 @@ pub fn lay_out(launch: &Launch, ports: &mut Ports, sockets: &Path) -> Result<Vec
 }
 
 impl Node {
-    /// The host's archive folder, in a cluster with zones. Otherwise all hosts share one.
-    pub fn own_archive(&self) -> PathBuf {
-        self.data.with_extension("archive")
-    }
-
-    pub(super) fn command(&self, launch: &Launch, nodes: &[Node]) -> Result<Command> {
+    pub(super) fn command(
+        &self,
+        launch: &Launch,
+        nodes: &[Node],
+        archive: &str,
+    ) -> Result<Command> {
         let mut command = match self.role {
             Role::Registry => self.etcd(),
-            _ => self.server(launch, nodes),
+            _ => self.server(launch, nodes, archive),
         };
         let log = std::fs::File::options().create(true).append(true).open(&self.log)?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         Ok(command)
     }
 
-    fn server(&self, launch: &Launch, nodes: &[Node]) -> Command {
+    fn server(&self, launch: &Launch, nodes: &[Node], archive: &str) -> Command {
         let mut command = Command::new(&launch.binary);
         if self.role == Role::Host {
             command.args(["host", "--peer-address", &self.peer_address.to_string()]);
-            let archive = self.zone.map_or(launch.dir.join("archive"), |_| self.own_archive());
             command.arg("--archive").arg(archive);
             command.args(self.delay_line.map(|it| format!("--advertise-peer-address={it}")));
         } else {

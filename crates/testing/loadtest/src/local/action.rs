@@ -19,8 +19,7 @@ pub struct FaultAction {
     pub index: usize,
     pub kind: FaultKind,
     pub nodes: Vec<NodeId>,
-    /// Whether the target is the archive. That is a folder, and its only fault is that every host
-    /// loses access to it.
+    /// Whether the target is the archive. Its only fault is that every host loses access to it.
     pub is_archive: bool,
 }
 
@@ -130,7 +129,6 @@ impl FaultAction {
                 FaultKind::NewMachine => {
                     cluster.lose_marker(node.id)?;
                     disk::wipe(&node.data)?;
-                    disk::wipe(&node.own_archive())?;
                 }
                 FaultKind::Corrupt => disk::corrupt(&node.data, rng)?,
                 FaultKind::FlipBit => disk::flip_bit_in_log(&node.data, rng)?,
