@@ -10,7 +10,7 @@
 //! the leader is stalled, the edge may ask a follower to *relay* the feed's turns.
 
 use crate::client::{Action, SnapshotHeader, Stall};
-use crate::format::{Needs, OptionalSince};
+use crate::format::OptionalSince;
 use crate::line::Sample;
 use crate::{
     GroupId, InputSeq, Link, MatchId, MatchSpec, NodeId, PackedDigest, PassGeneration, Seat,
@@ -196,19 +196,18 @@ pub enum ToHost<'a> {
     Late,
     /// How many turns of the match this edge has been told are saved. It follows the `Open` of a feed
     /// that has been open before, and only a held room heeds it.
-    Had { needs: Needs<2>, feed: FeedId, turns: TurnNumber },
+    Had { feed: FeedId, turns: TurnNumber },
     /// The login that a player has named since its `Attach`. It is ignored unless this feed holds the seat.
-    Login { needs: Needs<2>, feed: FeedId, seat: Seat, login: InputSeq },
+    Login { feed: FeedId, seat: Seat, login: InputSeq },
     /// A `Leave` that was decided on after this many turns. It may be answered by `LeaveRefused`.
-    DatedLeave { needs: Needs<2>, feed: FeedId, seat: Seat, played: TurnNumber },
+    DatedLeave { feed: FeedId, seat: Seat, played: TurnNumber },
     /// A client of this feed is reading too slowly to keep up. It may go on playing what it has read for minutes
     /// after its connection has ended, and come back for the rest. This is repeated while its socket stays full.
-    SlowReader { needs: Needs<2>, feed: FeedId },
+    SlowReader { feed: FeedId },
     /// The link of a player's last turn, if the network has parted it from the `Hello`. Only a held room heeds it.
-    LateLink { needs: Needs<2>, feed: FeedId, seat: Seat, next_turn: TurnNumber, link: Link },
+    LateLink { feed: FeedId, seat: Seat, next_turn: TurnNumber, link: Link },
     /// A player's signal. It is ignored unless this feed holds the seat.
     Signal {
-        needs: Needs<2>,
         feed: FeedId,
         seat: Seat,
         to: SeatSet,
@@ -217,7 +216,6 @@ pub enum ToHost<'a> {
     },
     /// A player's answer to `PartsWanted`. It is ignored unless this feed holds the seat.
     Parts {
-        needs: Needs<2>,
         feed: FeedId,
         seat: Seat,
         turn: TurnNumber,
@@ -226,13 +224,13 @@ pub enum ToHost<'a> {
         parts: &'a [u8],
     },
     /// How a player's line has done. It is ignored unless this feed holds the seat. If it `wants_pings`, the answer is `Pings`.
-    Sample { needs: Needs<2>, feed: FeedId, seat: Seat, sample: Sample, wants_pings: bool },
+    Sample { feed: FeedId, seat: Seat, sample: Sample, wants_pings: bool },
     /// A player has stalled, and the edge may have let that turn leave late. It is ignored unless this feed holds the seat.
-    Stall { needs: Needs<2>, feed: FeedId, seat: Seat, stall: Stall, left_late: bool },
+    Stall { feed: FeedId, seat: Seat, stall: Stall, left_late: bool },
     /// The first turn that the seat's player was sent does not follow from its link. It is ignored unless this feed holds the seat.
-    OtherHistory { needs: Needs<3>, feed: FeedId, seat: Seat },
+    OtherHistory { feed: FeedId, seat: Seat },
     /// The edge has waited so long for this turn that its players stall.
-    Overdue { needs: Needs<3>, feed: FeedId, turn: TurnNumber },
+    Overdue { feed: FeedId, turn: TurnNumber },
 }
 
 /// A message from a host to an edge.
@@ -330,14 +328,13 @@ pub enum ToEdge<'a> {
     Paths { prompt: Vec<NodeId>, late: Vec<NodeId> },
     /// The match is cut off with this many `turns`, for good. It follows an `Opened` and its turns.
     /// If the hosts have lost even its creation, it comes in place of `Opened`, and closes the feed.
-    CutOff { needs: Needs<2>, feed: FeedId, turns: TurnNumber },
+    CutOff { feed: FeedId, turns: TurnNumber },
     /// The connection does not get the seat, because a game that was started later has had it.
-    Superseded { needs: Needs<2>, feed: FeedId, seat: Seat, conn: u64 },
+    Superseded { feed: FeedId, seat: Seat, conn: u64 },
     /// The connection's `DatedLeave` is void, because the seat's rivals have come back since its date.
-    LeaveRefused { needs: Needs<2>, feed: FeedId, seat: Seat, conn: u64 },
+    LeaveRefused { feed: FeedId, seat: Seat, conn: u64 },
     /// A signal for these seats, each with the connection that holds it.
     Signal {
-        needs: Needs<2>,
         feed: FeedId,
         from: Seat,
         to: Vec<(Seat, u64)>,
@@ -345,21 +342,20 @@ pub enum ToEdge<'a> {
         payload: &'a [u8],
     },
     /// Only clients of version 2 can read the match's turns. It is told as `Revoked` is, so it comes ahead of any such turn.
-    NeedsVersion2 { needs: Needs<2>, feed: FeedId },
+    NeedsVersion2 { feed: FeedId },
     /// The snapshot that a `FindSnapshot` asked for is on its way to the leader. This is repeated until `Snapshot`.
-    StillFinding { needs: Needs<2>, feed: FeedId, before: TurnNumber },
+    StillFinding { feed: FeedId, before: TurnNumber },
     /// Asks the seat's player for the parts of its state after this turn, if its game reports any.
-    PartsWanted { needs: Needs<2>, feed: FeedId, seat: Seat, turn: TurnNumber },
+    PartsWanted { feed: FeedId, seat: Seat, turn: TurnNumber },
     /// A framed `Pings` for the seat's player.
     Pings {
-        needs: Needs<2>,
         feed: FeedId,
         seat: Seat,
         #[serde(with = "serde_bytes")]
         pings: &'a [u8],
     },
     /// This connection's player has had turns that the match has lost, and must be sent away.
-    OtherHistory { needs: Needs<3>, feed: FeedId, seat: Seat, conn: u64 },
+    OtherHistory { feed: FeedId, seat: Seat, conn: u64 },
 }
 
 /// Why a host closed a feed.

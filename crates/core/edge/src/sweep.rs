@@ -12,7 +12,6 @@ use crate::settled::is_sound;
 use crate::upstream::cut_off::NO_LEADER;
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::{CloseReason, Start};
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::{ELECTION_TIMEOUT, ToHost};
 use ironfield_protocol::{MatchId, Time, TurnNumber};
 use std::time::Duration;
@@ -301,10 +300,7 @@ impl Edge {
         let feed = &mut self.feeds[key];
         let Some(route) = feed.route().filter(|_| now >= feed.next_slow_reader) else { return };
         feed.next_slow_reader = now + SLOW_READER_AFTER;
-        let upstream = self.upstream(route);
-        if let Some(needs) = Needs::met_by(upstream.format) {
-            upstream.send(&ToHost::SlowReader { needs, feed: route.id });
-        }
+        self.upstream(route).send(&ToHost::SlowReader { feed: route.id });
     }
 
     /// Attends to a player whose burst of reports is being held back or left unread.

@@ -37,7 +37,7 @@ use crate::storage::segments::Loss;
 use crate::timeline::data::STANDS_STILL_AFTER;
 use crate::wire::RaftMessage;
 use bytes::Bytes;
-use ironfield_protocol::format::{FormatError, Unreadable};
+use ironfield_protocol::format::{Format, FormatError, Unreadable};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::upstream::ELECTION_TIMEOUT;
 use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
@@ -126,7 +126,9 @@ impl Group {
         let Group { leader, consensus, state, .. } = self;
         let leader = leader.as_mut()?;
         leader.empty_inbox(cx.now);
-        Some(Leading { leader, consensus, state, cx })
+        let mut leading = Leading { leader, consensus, state, cx };
+        leading.follow_format();
+        Some(leading)
     }
 
     /// Takes a Raft message from another replica.
@@ -319,7 +321,7 @@ impl Group {
                     self.uncompacted_bytes += encoded.len();
                     let (its_format, command) = cx.formats.newest.read_tagged(&encoded)?;
                     format = its_format;
-                    let outcome = format.scope(|| self.run(command, &encoded, cx));
+                    let outcome = self.run(command, format, &encoded, cx);
                     outcome.map_err(|_| FormatError::Mismatch(format))?
                 }
             };
@@ -353,12 +355,13 @@ impl Group {
     fn run(
         &mut self,
         command: Command,
+        format: Format,
         entry: &Bytes,
         cx: &mut Context,
     ) -> Result<Outcome, Malformed> {
         self.state.enter_term(self.applied.term);
         self.relays.tell_of_revocations(&self.state, cx);
-        self.state.apply(command, entry, |slot, turn: SavedTurn| {
+        self.state.apply(command, format, entry, |slot, turn: SavedTurn| {
             if let Some(leader) = &mut self.leader {
                 leader.publish(slot, &turn, cx);
             }

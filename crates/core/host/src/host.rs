@@ -227,7 +227,6 @@ impl Host {
         let is_reached =
             |host| cx.failure_detector.is_on_time(host, cx.now) && !cx.cell.is_silent(cx.now, host);
         let vouches = cx.out.sender.vouches_for_its_edges
-            && self.format() > Format::FIRST
             && cx.failure_detector.heartbeat_interval() <= EDGE_HEARTBEAT_INTERVAL
             && cx.cell.others().all(is_reached);
         if vouches { cx.now + EDGE_HEARTBEAT_INTERVAL * 6 / 5 } else { Time::ZERO }

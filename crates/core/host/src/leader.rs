@@ -60,6 +60,7 @@ impl Leader {
         let (group, term) = (consensus.group, consensus.term());
         let mut leader = Leader {
             term,
+            format: cx.formats.in_use,
             inbox: Inbox::default(),
             rooms: Vec::new(),
             hearings: BTreeMap::new(),
@@ -147,7 +148,8 @@ impl Leader {
         } else if led.sequencer.is_none() {
             let periodic = cx.config.periodic_uploads;
             let policy = if periodic { UploadPolicy::Periodic } else { UploadPolicy::OnDemand };
-            led.sequencer = Some(Box::new(Sequencer::new(&hosted.room, cx.now, policy)));
+            led.sequencer =
+                Some(Box::new(Sequencer::new(&hosted.room, cx.now, policy, self.format)));
             led.retirement = Retirement::Live;
             let spec = hosted.room.spec();
             self.paces.entry(spec.turn_hz).or_insert(Pace::after(
@@ -286,6 +288,29 @@ impl Leader {
 }
 
 impl Leading<'_> {
+    /// Moves the sequencers to the cell's format, if that has changed. They have applied their unwritten notes by
+    /// the rules of the former one, so those are logged in it first.
+    pub fn follow_format(&mut self) {
+        let format = self.cx.formats.in_use;
+        if self.leader.format == format {
+            return;
+        }
+        let (former, mut records) =
+            (std::mem::replace(&mut self.leader.format, format), Vec::new());
+        for (slot, _) in self.state.rooms() {
+            if let Some(sequencer) = self.leader.led(slot).and_then(Led::writer) {
+                command::put_record(&mut records, slot, |out| sequencer.write_notes(out));
+                sequencer.use_format(format);
+            }
+        }
+        if !records.is_empty() {
+            cov_mark::hit!(notes_logged_in_the_former_format);
+            self.leader.handover = None;
+            self.consensus.abort_handover();
+            self.consensus.propose_in(former, &Command::Records(&records), self.cx);
+        }
+    }
+
     /// Closes the turns that are due, and then attends to waiting calls and maintenance.
     pub fn tick(&mut self, uncompacted_bytes: usize) {
         if self.consensus.is_blocked() {

@@ -20,7 +20,7 @@ pub mod survey;
 pub mod transfers;
 
 use crate::api::call::RecordWait;
-use crate::cell::formats;
+
 use crate::cell::sealed_holdings::{Prefix, SealedHolding};
 use crate::context::Context;
 use crate::ids::SegmentId;
@@ -32,7 +32,6 @@ use crate::recovery::damage::{Damage, Extent, Remains};
 use crate::recovery::repair::{Findings, Repair, Verdict};
 use crate::recovery::survey::{Absence, Survey};
 use crate::wire::GroupMessage;
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{GroupId, NodeId, Time};
 use rustc_hash::FxBuildHasher;
 use std::collections::{BTreeMap, BTreeSet};
@@ -339,7 +338,6 @@ impl Recovery {
             && self.has_all_answers(&survey, cx)
             && !self.waits_for_witness(&survey, cx)
             && self.is_repaired(&survey, cx)
-            && !self.waits_for_holds(&survey, cx)
             && !self.choose_log(&survey, cx)
         {
             return Progress::Unwanted;
@@ -395,11 +393,10 @@ impl Recovery {
         let is_unknown = survey.has_found_nothing();
         // An old disk may bring back a loss that has been withdrawn. So just after a start, even a
         // lost host is given the time to be heard.
-        // Format 1 could not record that the group has gone on without it.
-        let is_lost =
-            |host| cx.cell.is_lost(host) && Needs::<2>::met_by(cx.formats.in_use).is_some();
-        let is_awaited =
-            |&host: &NodeId| cx.cell.may_be_alive(cx.now, host) || !(is_unknown || is_lost(host));
+
+        let is_awaited = |&host: &NodeId| {
+            cx.cell.may_be_alive(cx.now, host) || !(is_unknown || cx.cell.is_lost(host))
+        };
         self.waiting_for = missing.iter().copied().filter(is_awaited).collect();
         if self.waiting_for.is_empty() && cx.cell.get(cx.me()).is_some() {
             return true;
@@ -465,20 +462,6 @@ impl Recovery {
         false
     }
 
-    /// Whether the group would hold but for format 1, which the cell may be about to leave. That is so on
-    /// backups from before an upgrade. A silent host keeps the cell there until its loss is accepted.
-    fn waits_for_holds(&mut self, survey: &Survey, cx: &mut Context) -> bool {
-        let waits = Needs::<2>::met_by(cx.formats.in_use).is_none()
-            && survey.best().is_some_and(|best| !survey.is_vouched_for(best))
-            && cx.formats.may_reach(Format(2), &cx.cell, cx.me());
-        if waits {
-            let is_silent = |&host: &NodeId| cx.cell.is_silent(cx.now, host);
-            self.waiting_for = formats::awaited(&cx.cell).filter(is_silent).collect();
-            self.ask(cx);
-        }
-        waits
-    }
-
     /// Decides which log to go on from. Returns false if this host has no part in the group.
     fn choose_log(&mut self, survey: &Survey, cx: &mut Context) -> bool {
         let Some(best) = survey.best() else { return false };
@@ -504,7 +487,7 @@ impl Recovery {
         self.caveats = survey.caveats_after();
         self.committed = survey.committed_before_a_hold();
         cx.wal.add_caveats(self.group, &self.caveats.clone().except_of(cx.me()));
-        if !survey.is_vouched_for(best) && Needs::<2>::met_by(cx.formats.in_use).is_some() {
+        if !survey.is_vouched_for(best) {
             if cx.cell.others().any(|host| !survey.answers.contains_key(&host)) {
                 cov_mark::hit!(recovered_without_a_host);
             }

@@ -22,7 +22,7 @@ use crate::timeline::data::Timeline;
 use crate::timeline::note::Note;
 use crate::timeline::recent::MinuteStep;
 use ironfield_core_room::ScanResult;
-use ironfield_protocol::format::{Format, FormatError, Needs, OptionalSince, Since};
+use ironfield_protocol::format::{Format, FormatError, OptionalSince, Since};
 use ironfield_protocol::{Digest, FoundingId, GroupId, MatchId, NodeId};
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -90,11 +90,11 @@ pub enum PeerMessage<'a> {
     Edges(Edges),
     /// The sender's disk has forgotten something, and the receiver may have had the only other copy.
     Forgot(Loss),
-    Timelines(Needs<2>, GroupId, TimelineMessage),
+    Timelines(GroupId, TimelineMessage),
     /// Some keys of a sealed key group, for the leader of the present one.
-    SealedKeys(Needs<3>, Vec<TiedKey>),
+    SealedKeys(Vec<TiedKey>),
     /// The key group has saved this many keys of a `SealedKeys`, of which this is the last.
-    KeysInherited(Needs<3>, usize, Digest),
+    KeysInherited(usize, Digest),
 }
 
 /// A message about the timelines of one group's matches.
@@ -117,7 +117,7 @@ pub enum TimelineMessage {
         is_last: bool,
     },
     /// All that the sender knows of the group's recent player-minutes.
-    Minutes(Needs<3>, Vec<MinuteStep>),
+    Minutes(Vec<MinuteStep>),
 }
 
 /// A message between two replicas of one group.

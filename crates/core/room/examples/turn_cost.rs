@@ -4,6 +4,7 @@
 
 use ironfield_core_room::{Room, Sequencer, UploadPolicy};
 use ironfield_protocol::client::Action;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{MatchSpec, Seat, Time};
 use std::time::Instant;
 
@@ -39,7 +40,7 @@ fn run(rooms: u32, turns: u32, reports: bool) -> u128 {
             sequencer.close(now, 0, &mut record);
             assert_eq!(sequencer.poll(now, &replicas[0]), None);
             for room in replicas {
-                assert!(room.apply(&record).unwrap().is_some());
+                assert!(room.apply(&record, Format::NEWEST).unwrap().is_some());
                 if turn % 300 == 0 {
                     room.take_reports();
                 }
@@ -51,7 +52,7 @@ fn run(rooms: u32, turns: u32, reports: bool) -> u128 {
 
 fn started(spec: &MatchSpec) -> (Sequencer, [Room; 3]) {
     let room = Room::new(spec.clone(), false);
-    let mut sequencer = Sequencer::new(&room, Time::ZERO, UploadPolicy::OnDemand);
+    let mut sequencer = Sequencer::new(&room, Time::ZERO, UploadPolicy::OnDemand, Format::NEWEST);
     for seat in (0..SEATS).map(Seat) {
         sequencer.attach(Time::ZERO, seat);
         sequencer.act(Time::ZERO, seat, Action::Ready);

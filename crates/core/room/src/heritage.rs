@@ -5,6 +5,7 @@
 
 use crate::{PreloadError, Room};
 use ironfield_protocol::api::{Presence, RoomStatus};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::registration::{InheritedSeat, Registration};
 use ironfield_protocol::turn::{EndReason, Event, Turn};
 use ironfield_protocol::{
@@ -54,7 +55,7 @@ impl LogReader {
     /// Takes the next turn, and returns whether it comes before the cut.
     pub fn read(&mut self, turn: &Turn) -> Result<bool, PreloadError> {
         if self.sequel.is_none() && self.room.turns() < self.wanted && !is_end(turn) {
-            return self.room.preload(turn.bytes()).map(|()| true);
+            return self.room.preload(turn.bytes(), Format::NEWEST).map(|()| true);
         }
         let sequel = self.sequel.get_or_insert_with(|| Sequel {
             plays_on: !is_end(turn),
@@ -98,7 +99,7 @@ impl LogReader {
             .for_each(|it| first_passes[it] = PassGeneration::first_after(state.last_seq[it]));
         Heritage {
             turns,
-            has_announcements: self.room.has_announcements(),
+
             first_passes,
             seats,
             left: state.left,
@@ -148,8 +149,7 @@ fn departing(status: &RoomStatus) -> SeatSet {
 pub struct Heritage {
     /// How many turns the new match begins with.
     pub turns: TurnNumber,
-    /// Whether a cell must use format 2 to read them.
-    pub has_announcements: bool,
+
     /// The generation of each seat's first pass.
     pub first_passes: PerSeat<PassGeneration>,
     seats: Vec<SeatResult>,

@@ -4,7 +4,6 @@
 //! `Resumed` and `Left`. Only an announcement needs a client of version 2.
 
 use crate::Announcement;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::limits::INPUT_BYTES_MAX;
 use ironfield_protocol::registration::RegistrationError;
 use ironfield_protocol::{PassGeneration, PerSeat, Seat, SeatSet, TurnNumber};
@@ -27,10 +26,10 @@ pub enum Order {
     /// `token` tells a copy of this order from another order that names the same generation.
     Reissue { seat: Seat, generation: PassGeneration, player: Option<String>, token: u64 },
     /// Start the match with whoever is ready.
-    Start(Needs<2>),
+    Start,
     /// Put this in the next turn, unless an order with the same `key` has. An assignment that names no
     /// `vacancy` can only be a copy.
-    Announce { needs: Needs<2>, key: u64, announcement: Announcement, vacancy: Option<Vacancy> },
+    Announce { key: u64, announcement: Announcement, vacancy: Option<Vacancy> },
 }
 
 impl Order {

@@ -12,7 +12,7 @@ use crate::postmortems::EvidenceId;
 use crate::state::Attendance;
 use ironfield_protocol::api::Postmortem;
 use ironfield_protocol::client::SnapshotClaim;
-use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::upstream::Epoch;
 use ironfield_protocol::{
@@ -42,35 +42,35 @@ pub(crate) enum Note {
     /// A connection with this epoch has taken the seat, so none with a lower one may.
     Seated(Seat, Epoch),
     /// A game with this login has had the seat, so none with a lower one may take it.
-    LoggedIn(Needs<2>, Seat, InputSeq),
+    LoggedIn(Seat, InputSeq),
     /// This record's turn holds `Joined` for the seat.
-    Joining(Needs<2>, Seat),
+    Joining(Seat),
     /// The seat says that its game had played this many turns when it gave its outcome.
-    OutcomeDated(Needs<2>, Seat, TurnNumber),
+    OutcomeDated(Seat, TurnNumber),
     /// The backend has said to start now, with this many turns' worth of `start_timeout_s` left.
-    StartOrdered(Needs<2>, TurnNumber),
+    StartOrdered(TurnNumber),
     /// The next turn holds this. A player that it assigns in mid-match has `grace` turns to come.
-    Announced { needs: Needs<2>, key: u64, announcement: Box<Announcement>, grace: TurnNumber },
+    Announced { key: u64, announcement: Box<Announcement>, grace: TurnNumber },
     /// The reissue that follows gives the seat to another player.
-    Substituted(Needs<2>, Seat),
+    Substituted(Seat),
     /// The backend has asked to suspend the match, so its next turn is the last of play.
-    Suspending(Needs<2>),
+    Suspending,
     /// The bytes of this snapshot, whose turn has this link, are safe in the archive.
-    SnapshotArchived(Needs<2>, Box<SnapshotClaim>, Link),
+    SnapshotArchived(Box<SnapshotClaim>, Link),
     /// The removal that follows is of a player who has given an outcome and gone.
-    Vacated(Needs<2>, Seat),
+    Vacated(Seat),
     /// This postmortem has been opened, or has grown, because of a flag that points at these seats.
-    Postmortem(Needs<2>, Box<Postmortem>, SeatSet),
+    Postmortem(Box<Postmortem>, SeatSet),
     /// This piece of evidence is safe in the archive.
-    EvidenceArchived(Needs<2>, EvidenceId),
+    EvidenceArchived(EvidenceId),
     /// A flag has these seats in its minority.
-    Outvoted(Needs<2>, SeatSet),
+    Outvoted(SeatSet),
     /// The seat's reports of this turn and later ones are those of a new game.
-    NewGame(Needs<3>, Seat, TurnNumber),
+    NewGame(Seat, TurnNumber),
     /// The seat's player is no no-show before this turn.
-    Due(Needs<3>, Seat, TurnNumber),
+    Due(Seat, TurnNumber),
     /// A game that has lost this seat may still be playing.
-    TwoGames(Needs<3>, Seat),
+    TwoGames(Seat),
 }
 
 /// A fact about a match's result, or about what its officials have done.
@@ -110,15 +110,14 @@ pub(crate) enum ReportEntry {
         suspects: SeatSet,
     },
     /// The same, for suspects that do not fit in one byte.
-    FlaggedWide { needs: Needs<2>, turn: TurnNumber, suspects: SeatSet },
+    FlaggedWide { turn: TurnNumber, suspects: SeatSet },
 }
 
 impl ReportEntry {
     pub fn flagged(turn: TurnNumber, suspects: SeatSet) -> ReportEntry {
-        // Only a cell that uses format 2 has a match with a ninth seat.
-        match Needs::met_by(Format::NEWEST).filter(|_| suspects.bits().is_none()) {
-            Some(needs) => ReportEntry::FlaggedWide { needs, turn, suspects },
-            None => ReportEntry::Flagged { turn, suspects },
+        match suspects.bits() {
+            Some(_) => ReportEntry::Flagged { turn, suspects },
+            None => ReportEntry::FlaggedWide { turn, suspects },
         }
     }
 

@@ -24,8 +24,7 @@ pub(crate) struct Results {
     pub reissued_at: BTreeMap<Seat, TurnNumber>,
     /// The seats that had finished when the match came to `Ending`.
     pub finished_in_play: SeatSet,
-    /// Whether the match ended in format 3. Otherwise not every node can be told the digests in its remarks, or
-    /// knows the newer rules for its agreement.
+    /// Whether the match ended in format 3 or later. An older one keeps the remarks and the agreement that it had.
     #[serde(default, with = "Since::<3>")]
     pub shows_digests: bool,
 }
@@ -150,15 +149,6 @@ impl MatchState {
             || differ(self.results.outcomes.values().map(|given| &given.outcome))
     }
 
-    /// The rules of format 2 overlook such a player, and every host must give an ended match the same agreement.
-    /// So a leader that ends one in that format notes this seat as outvoted, which those rules do take for a dispute.
-    pub fn stand_in_for_disputer(&self, seats: u8) -> Option<Seat> {
-        let no_shows = self.no_shows(seats);
-        let is_overlooked = self.has_disputer_out_of_play(no_shows)
-            && self.agreement(no_shows, SeatSet::EMPTY) == Agreement::Agreed;
-        self.played.iter().next().filter(|_| is_overlooked)
-    }
-
     /// What a no-show says has no part in this, or it could turn its forfeit into a dispute.
     fn agreement(&self, no_shows: SeatSet, outvoted_in_format_1: SeatSet) -> Agreement {
         let with_outcomes = self.seats_with_outcomes();
@@ -188,18 +178,4 @@ impl MatchState {
 
 fn differ<T: PartialEq>(mut values: impl Iterator<Item = T>) -> bool {
     values.next().is_some_and(|first| values.any(|value| value != first))
-}
-
-/// A known bug: see `journal/bugs/an-upgrade-changed-an-agreement.md`.
-#[test]
-#[should_panic(expected = "an older host gives another agreement")]
-fn every_release_gives_one_agreement_to_a_seat_that_was_outvoted_in_format_1() {
-    let spec = ironfield_protocol::MatchSpec { seats: 3, ..Default::default() };
-    let mut state = MatchState::new(&spec, Phase::Ended);
-    state.played = SeatSet::all(3);
-    let given = |seat| (seat, GivenOutcome::new(Outcome::default(), 0, None));
-    state.results.outcomes = state.played.iter().map(given).collect();
-    // An older host does not look at the flags.
-    let [older, newer] = [0, 0b100].map(|it| state.result(3, SeatSet::from_bits(it)).agreement);
-    assert_eq!(older, newer, "an older host gives another agreement");
 }

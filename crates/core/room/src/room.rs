@@ -8,7 +8,7 @@ use crate::report_log::ReportLog;
 use crate::state::MatchState;
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::api::{PauseCause, Phase, RoomStatus, SeatStatus};
-use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, TURN_BYTES_MAX};
 use ironfield_protocol::registration::{Policy, Registration};
@@ -114,11 +114,6 @@ impl Room {
         !self.state.seating.open.is_empty() || !self.state.announcements.is_empty()
     }
 
-    /// The oldest format in which an edge can serve the match.
-    pub fn oldest_format(&self) -> Format {
-        if self.has_announcements() { Format(2) } else { self.spec.oldest_format() }
-    }
-
     /// The turn of the saved announcement with this key. If it has assigned a `seat`, that must still be so.
     pub fn announced_turn(&self, key: u64, seat: Option<Seat>) -> Result<TurnNumber, OrderError> {
         let officials = &self.state.officials;
@@ -133,15 +128,15 @@ impl Room {
             .ok_or(OrderError::Overtaken)
     }
 
-    /// Adds the next turn of a recorded log. On an error nothing changes.
-    pub fn preload(&mut self, bytes: &[u8]) -> Result<(), PreloadError> {
+    /// Adds the next turn of a recorded log, which a command of this `format` carries. On an error nothing changes.
+    pub fn preload(&mut self, bytes: &[u8], format: Format) -> Result<(), PreloadError> {
         self.check_recorded(bytes)?;
         let open = self.state.seating.open;
-        self.add_turn(bytes).map_err(|_| PreloadError::Malformed(self.state.turns))?;
+        self.add_turn(bytes, format).map_err(|_| PreloadError::Malformed(self.state.turns))?;
         // The starts and pauses in the log are history. They must not start this match.
         self.state.phase = Phase::Loading;
         // Nor may its assignments fill a seat that this match leaves open.
-        if Needs::<3>::met_by_scope().is_some() {
+        if format >= Format(3) {
             self.state.seating.open = open;
         }
         // Its flags are about other players.
@@ -215,13 +210,17 @@ impl Room {
         self.report_log.prefetch(depth);
     }
 
-    /// Applies a saved record that [`Sequencer::close`](crate::Sequencer::close) wrote, and returns
+    /// Applies a saved record that [`Sequencer::close`](crate::Sequencer::close) wrote in `format`, and returns
     /// the bytes of its turn if it has one. After an error the room is half changed, and must not
     /// be used.
-    pub fn apply<'a>(&mut self, mut record: &'a [u8]) -> Result<Option<&'a [u8]>, Malformed> {
+    pub fn apply<'a>(
+        &mut self,
+        mut record: &'a [u8],
+        format: Format,
+    ) -> Result<Option<&'a [u8]>, Malformed> {
         let mut notes = frame::take(&mut record, usize::MAX)?.ok_or(Malformed::BadLength)?;
         while !notes.is_empty() {
-            let note = frame::take_value(&mut notes)?;
+            let note = format.scope(|| frame::take_value(&mut notes))?;
             match note {
                 Note::Reported(entry) => {
                     self.report_log.append(entry, self.state.turns, &self.spec)
@@ -229,24 +228,25 @@ impl Room {
                 Note::Uncompared(turn) => self.report_log.uncompared = turn,
                 _ => {}
             }
-            self.state.note(note);
+            self.state.note(note, format);
+            self.state.snapshot_votes.withdrawals.keep_to(format);
         }
         if record.is_empty() {
             return Ok(None);
         }
-        self.add_turn(record).map(|()| Some(record))
+        self.add_turn(record, format).map(|()| Some(record))
     }
 
     /// Applies a turn in a single pass. It is not validated first, because either a sequencer wrote
     /// it or `check_recorded` has accepted it.
-    fn add_turn(&mut self, turn: &[u8]) -> Result<(), Malformed> {
+    fn add_turn(&mut self, turn: &[u8], format: Format) -> Result<(), Malformed> {
         let (mut items, link) = turn.split_last_chunk().ok_or(Malformed::BadMessage)?;
         frame::take_value::<TurnNumber>(&mut items)?;
         while !items.is_empty() {
             match take_item(&mut items)? {
                 Item::Input(input) => self.state.input(&input),
                 Item::Event(event) => {
-                    self.state.event(&event);
+                    self.state.event(&event, format);
                     if let Event::Diverged(flag) = event
                         && self.divergences.len() < DIVERGENCES_KEPT
                     {
@@ -256,6 +256,7 @@ impl Room {
             }
         }
         self.state.advance(Link(*link), &self.spec);
+        self.state.snapshot_votes.withdrawals.keep_to(format);
         Ok(())
     }
 
@@ -412,5 +413,31 @@ impl Room {
             needs_version_2: self.spec.is_large() || self.has_announcements(),
             postmortems: state.postmortems.as_ref().map_or(Vec::new(), |it| it.all.clone()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::results::GivenOutcome;
+    use ironfield_protocol::Agreement;
+
+    /// The agreement of three seats that give one outcome, after flags with these minorities and no postmortem.
+    fn agreement_after(minorities: &[u8]) -> Option<Agreement> {
+        let mut room = Room::new(MatchSpec { seats: 3, ..MatchSpec::default() }, false);
+        (room.state.phase, room.state.played) = (Phase::Ended, SeatSet::all(3));
+        let given = |seat| (seat, GivenOutcome::new(Default::default(), 0, None));
+        room.state.results.outcomes = SeatSet::all(3).iter().map(given).collect();
+        let flag =
+            |&bits| Divergence { turn: 0, hashes: Vec::new(), minority: SeatSet::from_bits(bits) };
+        room.divergences = minorities.iter().map(flag).collect();
+        room.result().agreement
+    }
+
+    #[test]
+    fn a_majority_that_outvoted_a_seat_in_format_1_gets_no_agreed_result() {
+        assert_eq!(agreement_after(&[]), Some(Agreement::Agreed));
+        assert_eq!(agreement_after(&[0b10]), Some(Agreement::Disagreed));
+        assert_eq!(agreement_after(&[0; DIVERGENCES_KEPT]), Some(Agreement::Disagreed));
     }
 }

@@ -9,7 +9,7 @@ use crate::state::MatchState;
 use crate::withdrawals::Backing;
 use ironfield_protocol::api::{ArchivedSnapshot, Relative};
 use ironfield_protocol::client::SnapshotClaim;
-use ironfield_protocol::format::Since;
+use ironfield_protocol::format::{Format, Since};
 use ironfield_protocol::registration::InheritedSeat;
 use ironfield_protocol::{Link, MatchSpec, Seat, SeatSet, TurnNumber};
 use serde::{Deserialize, Serialize};
@@ -143,10 +143,11 @@ impl Room {
 
     /// Takes over a snapshot of the match's parent, once the turns that they share are loaded. Its bytes must
     /// be in the archive under this match's id.
-    pub fn inherit(&mut self, snapshot: ArchivedSnapshot) {
+    pub fn inherit(&mut self, snapshot: ArchivedSnapshot, format: Format) {
         let (state, backing) = (&self.state, backing(&snapshot, self.spec()));
         if backing.wins() && snapshot.claim.turn < state.turns {
             self.state.snapshot_votes.inherit(snapshot.claim, backing, snapshot.second_hand);
+            self.state.snapshot_votes.withdrawals.keep_to(format);
             self.state.saves.note_archived(snapshot.claim, snapshot.link);
             let dissenters = Some(snapshot.dissenters).filter(|it| !it.is_empty());
             self.state.saves.dissent = dissenters.map(|it| Box::new((snapshot.claim.turn, it)));

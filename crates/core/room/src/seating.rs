@@ -11,7 +11,7 @@ pub(crate) use handover::Handover;
 use crate::announcements::{ASSIGNMENTS_MAX, Announcement, Waiting};
 use crate::state::MatchState;
 use ironfield_protocol::api::Phase;
-use ironfield_protocol::format::{Needs, Since};
+use ironfield_protocol::format::{Format, Since};
 use ironfield_protocol::limits::WINDOW_INPUTS;
 use ironfield_protocol::turn::Divergence;
 use ironfield_protocol::upstream::Withdrawal;
@@ -193,11 +193,17 @@ impl MatchState {
     }
 
     /// Applies the note of an announcement. A player that it assigns in mid-match has `grace` turns to come.
-    pub fn announce(&mut self, key: u64, announcement: Announcement, grace: TurnNumber) {
+    pub fn announce(
+        &mut self,
+        key: u64,
+        announcement: Announcement,
+        grace: TurnNumber,
+        format: Format,
+    ) {
         let leaver =
             announcement.seat().filter(|&it| !(self.left | self.seating.open).contains(it));
         if let Announcement::Assignment { seat, player, .. } = &announcement {
-            self.assign(*seat, player.clone(), key, grace);
+            self.assign(*seat, player.clone(), key, grace, format);
         }
         self.announcements.add(key, self.turns, Waiting { announcement, leaver });
     }
@@ -219,14 +225,21 @@ impl MatchState {
     }
 
     /// Hands the seat over at once, though a pause may hold back the turn that says so.
-    fn assign(&mut self, seat: Seat, player: Option<String>, key: u64, grace: TurnNumber) {
+    fn assign(
+        &mut self,
+        seat: Seat,
+        player: Option<String>,
+        key: u64,
+        grace: TurnNumber,
+        format: Format,
+    ) {
         let exit = self.seating.exits.remove(&seat).unwrap_or(self.exit(seat));
         self.list_next_occupant(seat, exit);
         let has_started = self.phase != Phase::Waiting;
         if !has_started {
             self.waited_ms = 0;
         }
-        let is_format_3 = Needs::<3>::met_by_scope().is_some();
+        let is_format_3 = format >= Format(3);
         let tenure = Tenure {
             key: is_format_3.then_some(key),
             is_unflagged: is_format_3,
@@ -254,8 +267,8 @@ impl MatchState {
     }
 
     /// Notes that the seat is about to be reissued to another player.
-    pub fn substitute(&mut self, seat: Seat) {
-        if self.phase == Phase::Waiting && Needs::<3>::met_by_scope().is_some() {
+    pub fn substitute(&mut self, seat: Seat, format: Format) {
+        if self.phase == Phase::Waiting && format >= Format(3) {
             self.waited_ms = 0;
         }
         self.seating.tenures.entry(seat).and_modify(|it| it.key = None);

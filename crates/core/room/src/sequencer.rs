@@ -36,7 +36,7 @@ use inputs::Inputs;
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{Action, SnapshotClaim, SnapshotHeader};
-use ironfield_protocol::format::Needs;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::limits::{OUTCOME_BYTES_MAX, voting_turns};
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::upstream::{Epoch, StoredSnapshot, Withdrawal};
@@ -47,7 +47,7 @@ use lifecycle::Lifecycle;
 use record_builder::RecordBuilder;
 use serde::{Deserialize, Serialize};
 use snapshot_requests::Asker;
-use std::collections::BTreeMap;
+
 use std::sync::Arc;
 use suspension::Suspension;
 use uploads::Uploads;
@@ -102,10 +102,7 @@ pub struct Sequencer {
     inputs: Inputs,
     lifecycle: Lifecycle,
     detector: DivergenceDetector,
-    /// The latest login of each seat, even while the cell's format cannot save it.
-    logins: BTreeMap<Seat, InputSeq>,
-    /// Like `Seating::two_games`, in any format.
-    two_games: BTreeMap<Seat, TurnNumber>,
+
     /// How many reports and vouches each seat's present connection has sent.
     reports_received: PerSeat<u64>,
     /// The seats that have sent one since their last receipt.
@@ -130,15 +127,14 @@ pub struct Sequencer {
 impl Sequencer {
     /// Takes over a match. `room` must have finished loading, and must have applied every record
     /// that earlier leaders wrote.
-    pub fn new(room: &Room, now: Time, policy: UploadPolicy) -> Sequencer {
+    pub fn new(room: &Room, now: Time, policy: UploadPolicy, format: Format) -> Sequencer {
         let spec = room.spec().clone();
         Sequencer {
-            record: RecordBuilder::new(room.state.clone()),
+            record: RecordBuilder::new(room.state.clone(), format),
             inputs: Inputs::new(&spec, &room.state),
             lifecycle: Lifecycle::new(&spec, &room.state, now),
             detector: DivergenceDetector::new(room),
-            logins: room.state.logins.clone(),
-            two_games: room.state.seating.two_games.clone(),
+
             reports_received: PerSeat::default(),
             owed_receipts: SeatSet::EMPTY,
             told_of_departure: SeatSet::EMPTY,
@@ -152,6 +148,12 @@ impl Sequencer {
             collections: Collection::unfinished(room, now),
             spec,
         }
+    }
+
+    /// Writes its records in `format` from now on. Call [`Sequencer::write_notes`] first, since a note must be saved in
+    /// the format in which it was made.
+    pub fn use_format(&mut self, format: Format) {
+        self.record.format = format;
     }
 
     /// Gives `seat` to a new connection, which will now send every input that it has not seen
@@ -342,7 +344,7 @@ impl Sequencer {
         let outcome = Outcome(outcome.to_vec());
         self.record.league_note(LeagueNote::Outcome { seat, outcome, reported });
         if let Some(played) = played {
-            self.record.note_since_2(|needs| Note::OutcomeDated(needs, seat, played));
+            self.record.note(Note::OutcomeDated(seat, played));
         }
         self.lifecycle.outcome(seat, last_input, is_early);
         // The next record may be written before the next tick, and must hold both or neither.
@@ -465,9 +467,7 @@ impl Sequencer {
     }
 
     fn flag_withdrawn_snapshots(&mut self) {
-        // An edge of format 1 is not told that a match is ranked.
-        let is_ranked =
-            !self.record.state.results.players.is_empty() && Needs::<2>::met_by_scope().is_some();
+        let is_ranked = !self.record.state.results.players.is_empty();
         let owed = self.record.state.snapshot_votes.withdrawals.owed_flags(is_ranked);
         let most = (WITHDRAWAL_FLAG_SEATS_MAX / self.spec.seats_provided_for()).max(1);
         for mut flag in Vec::from_iter(owed.take(most)) {
@@ -509,17 +509,10 @@ impl Sequencer {
     }
 
     /// Looks for the newest snapshot of a turn below `before`, on behalf of `requester`. The answer
-    /// is a [`RoomEffect::Found`], which comes no later than the first poll a second from now, unless the requester
-    /// `can_wait`. It is then sent [`RoomEffect::StillFinding`] twice a second.
-    pub fn find_snapshot(
-        &mut self,
-        now: Time,
-        room: &Room,
-        requester: u64,
-        can_wait: bool,
-        before: TurnNumber,
-    ) {
-        self.uploads.find(now, room, Asker::Edge { requester, can_wait }, before);
+    /// is a [`RoomEffect::Found`], and until then the requester is sent
+    /// [`RoomEffect::StillFinding`] twice a second.
+    pub fn find_snapshot(&mut self, now: Time, room: &Room, requester: u64, before: TurnNumber) {
+        self.uploads.find(now, room, Asker::Edge { requester }, before);
         self.uploads_idle = false;
     }
 

@@ -162,7 +162,7 @@ impl SnapshotVote {
 
     /// What must be kept of this vote, once `claim` has won it.
     fn as_win(&self, claim: SnapshotClaim, standing: Standing) -> Win {
-        let (hashes, bytes) = (self.hashes.clone(), self.bytes_of(claim).if_format_allows());
+        let (hashes, bytes) = (self.hashes.clone(), Some(self.bytes_of(claim)));
         Win { turn: self.turn, hash: claim.hash, standing, hashes, barred: self.barred, bytes }
     }
 
@@ -241,8 +241,8 @@ impl SnapshotVotes {
         let (standing, barred) = (Standing::Backed(backing), SeatSet::EMPTY);
         let bytes =
             WonBytes { digest, vouchers: backing.backers - second_hand, disputers: SeatSet::EMPTY };
-        let bytes = bytes.if_format_allows();
-        self.withdrawals.watch(Win { turn, hash, standing, hashes, barred, bytes });
+
+        self.withdrawals.watch(Win { turn, hash, standing, hashes, barred, bytes: Some(bytes) });
     }
 
     /// Changes the vote on `turn`, if it is still kept, and counts it again.

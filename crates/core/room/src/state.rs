@@ -13,7 +13,7 @@ use crate::size;
 use crate::snapshot_vote::SnapshotVotes;
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::api::{Phase, Presence};
-use ironfield_protocol::format::{Needs, Since};
+use ironfield_protocol::format::{Format, Since};
 use ironfield_protocol::registration::Policy;
 use ironfield_protocol::turn::{EndReason, Event, Input};
 use ironfield_protocol::upstream::Epoch;
@@ -159,8 +159,8 @@ impl MatchState {
         prefetch::value(&self.input_bytes);
     }
 
-    /// Applies a note of the record that is being added.
-    pub fn note(&mut self, note: Note) {
+    /// Applies a note of the record that is being added in `format`.
+    pub fn note(&mut self, note: Note, format: Format) {
         match note {
             Note::Reported(ReportEntry::Report { turn, seat, hash }) => {
                 self.report(turn, seat, hash)
@@ -179,38 +179,38 @@ impl MatchState {
                 self.await_the_absent_if_ordered();
             }
             Note::Seated(seat, epoch) => _ = self.epochs.insert(seat, epoch),
-            Note::LoggedIn(_, seat, login) => _ = self.logins.insert(seat, login),
-            Note::Joining(_, seat) => _ = self.joined_at.insert(seat, self.turns),
-            Note::OutcomeDated(_, seat, played) => {
+            Note::LoggedIn(seat, login) => _ = self.logins.insert(seat, login),
+            Note::Joining(seat) => _ = self.joined_at.insert(seat, self.turns),
+            Note::OutcomeDated(seat, played) => {
                 if let Some(given) = self.results.outcomes.get_mut(&seat) {
                     given.date(played);
                 }
             }
-            Note::StartOrdered(_, time_left) => {
+            Note::StartOrdered(time_left) => {
                 self.seating.is_start_ordered = true;
                 self.seating.start_due = self.turns.saturating_add(time_left);
-                self.seating.is_start_due_firm = Needs::<3>::met_by_scope().is_some();
+                self.seating.is_start_due_firm = format >= Format(3);
             }
-            Note::Vacated(_, seat) => self.settle_exit(seat),
+            Note::Vacated(seat) => self.settle_exit(seat),
             Note::Announced { key, announcement, grace, .. } => {
-                self.announce(key, *announcement, grace)
+                self.announce(key, *announcement, grace, format)
             }
-            Note::Substituted(_, seat) => self.substitute(seat),
-            Note::Suspending(_) => self.saves.suspended_at = Some(self.turns),
-            Note::SnapshotArchived(_, claim, link) => self.saves.note_archived(*claim, link),
-            Note::Postmortem(_, postmortem, suspects) => {
+            Note::Substituted(seat) => self.substitute(seat, format),
+            Note::Suspending => self.saves.suspended_at = Some(self.turns),
+            Note::SnapshotArchived(claim, link) => self.saves.note_archived(*claim, link),
+            Note::Postmortem(postmortem, suspects) => {
                 self.postmortems.get_or_insert_default().note(*postmortem, suspects)
             }
-            Note::EvidenceArchived(_, id) => {
+            Note::EvidenceArchived(id) => {
                 self.postmortems.get_or_insert_default().archived.push(id)
             }
-            Note::Outvoted(_, seats) => {
+            Note::Outvoted(seats) => {
                 let outvoted = &mut self.postmortems.get_or_insert_default().outvoted;
                 *outvoted = *outvoted | seats;
             }
-            Note::TwoGames(_, seat) => _ = self.seating.two_games.insert(seat, self.turns + 1),
-            Note::NewGame(_, seat, from) => _ = self.seating.new_games.insert(seat, from),
-            Note::Due(_, seat, turn) => self.seating.set_due(seat, turn),
+            Note::TwoGames(seat) => _ = self.seating.two_games.insert(seat, self.turns + 1),
+            Note::NewGame(seat, from) => _ = self.seating.new_games.insert(seat, from),
+            Note::Due(seat, turn) => self.seating.set_due(seat, turn),
             Note::FirstSeq(seat, seq) => self.first_seq[seat] = Some(seq),
         }
     }
@@ -272,8 +272,8 @@ impl MatchState {
         *bytes = bytes.saturating_add(size::encoded_len(input));
     }
 
-    /// Applies an event of the turn that is being added.
-    pub fn event(&mut self, event: &Event) {
+    /// Applies an event of the turn that is being added in `format`.
+    pub fn event(&mut self, event: &Event, format: Format) {
         match *event {
             Event::Started { present } => {
                 (self.phase, self.playing) = (Phase::Playing, present);
@@ -323,7 +323,7 @@ impl MatchState {
             }
             Event::Ended { .. } => {
                 self.phase = Phase::Ended;
-                self.results.shows_digests = Needs::<3>::met_by_scope().is_some();
+                self.results.shows_digests = format >= Format(3);
             }
             Event::Assigned { seat, .. } => {
                 self.clear_seat(seat);

@@ -5,7 +5,7 @@
 
 use crate::vote_hashes::VoteHashes;
 use ironfield_protocol::client::SnapshotClaim;
-use ironfield_protocol::format::{Needs, Since};
+use ironfield_protocol::format::{Format, Since};
 use ironfield_protocol::limits::WITHDRAWALS_KEPT;
 use ironfield_protocol::turn::Divergence;
 use ironfield_protocol::upstream::Withdrawal;
@@ -56,12 +56,6 @@ pub(crate) struct WonBytes {
     pub vouchers: SeatSet,
     /// The seats that vouched for other bytes.
     pub disputers: SeatSet,
-}
-
-impl WonBytes {
-    pub fn if_format_allows(self) -> Option<WonBytes> {
-        Needs::<3>::met_by_scope().and(Some(self))
-    }
 }
 
 impl Win {
@@ -120,7 +114,15 @@ impl Withdrawals {
         self.old_wins.insert(self.old_wins.partition_point(|it| it.turn < win.turn), win);
         if self.old_wins.len() > OLD_WINS_MAX {
             let oldest = self.old_wins.remove(0);
-            self.retired.extend(Needs::<3>::met_by_scope().map(|_| oldest.for_a_referee()));
+            self.retired.push(oldest.for_a_referee());
+        }
+    }
+
+    /// Drops what a command of this `format` did not keep, and its checkpoints have no place for.
+    pub fn keep_to(&mut self, format: Format) {
+        if format < Format(3) {
+            self.old_wins.iter_mut().for_each(|win| win.bytes = None);
+            self.retired.clear();
         }
     }
 

@@ -2,6 +2,7 @@
 
 use ironfield_core_room::{Room, Sequencer, UploadPolicy};
 use ironfield_protocol::client::Action;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::turn::{Event, TurnWriter};
 use ironfield_protocol::{Link, MatchSpec, Seat, Time};
@@ -33,7 +34,7 @@ static ALLOCATOR: Counting = Counting;
 fn a_turn_with_inputs_allocates_nothing() {
     let mut room = Room::new(MatchSpec { seats: 8, ..MatchSpec::default() }, false);
     let (mut now, mut record) = (Time::ZERO, Vec::new());
-    let mut sequencer = Sequencer::new(&room, now, UploadPolicy::OnDemand);
+    let mut sequencer = Sequencer::new(&room, now, UploadPolicy::OnDemand, Format::NEWEST);
     for seat in (0..8).map(Seat) {
         sequencer.attach(now, seat);
         sequencer.act(now, seat, Action::Ready);
@@ -45,7 +46,10 @@ fn a_turn_with_inputs_allocates_nothing() {
         now += room.spec().period();
         sequencer.act(now, Seat(seq as u8 % 8), Action::Input { seq, payload: &[0; 24] });
         record.clear();
-        assert!(sequencer.close(now, 0, &mut record) && room.apply(&record).unwrap().is_some());
+        assert!(
+            sequencer.close(now, 0, &mut record)
+                && room.apply(&record, Format::NEWEST).unwrap().is_some()
+        );
         assert_eq!(sequencer.poll(now, &room), None);
     }
     assert_eq!(ALLOCATIONS.get(), 0);
@@ -63,7 +67,7 @@ fn a_recorded_vote_allocates_nothing_for_each_player() {
         let mut writer = TurnWriter::new(&mut turn, number);
         writer.event(Event::SnapshotDue);
         link = writer.finish(link);
-        room.preload(&turn).unwrap();
+        room.preload(&turn, Format::NEWEST).unwrap();
     }
     assert!(ALLOCATIONS.get() < 1000, "{} allocations", ALLOCATIONS.get());
 }

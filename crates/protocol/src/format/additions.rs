@@ -9,7 +9,7 @@ fn is_present(added_in: u8, is_self_describing: bool) -> bool {
     is_self_describing || Format::current() >= Format(added_in)
 }
 
-/// For a field that must never be lost: `#[serde(default, with = "Since::<2>")]`.
+/// For a field that must never be lost: `#[serde(default, with = "Since::<4>")]`.
 ///
 /// In an earlier format it takes no bytes and reads as its default. Writing any other value in
 /// such a format is an error.
@@ -39,7 +39,7 @@ impl<const N: u8> Since<N> {
 }
 
 /// For a field that an older reader can do without, such as a figure in a report:
-/// `#[serde(default, with = "OptionalSince::<2>")]`. An earlier format leaves it out, whatever its
+/// `#[serde(default, with = "OptionalSince::<4>")]`. An earlier format leaves it out, whatever its
 /// value. It has no place in anything that is replicated.
 pub struct OptionalSince<const N: u8>;
 
@@ -85,12 +85,6 @@ impl<const N: u8> Needs<N> {
             true => Ok(()),
             false => Err(format!("a variant of format {N} is used")),
         }
-    }
-
-    /// The marker, if what is encoded at this moment is in format `N` or later. It is for code that
-    /// encodes its value at once, inside a caller's [`Format::scope`].
-    pub fn met_by_scope() -> Option<Needs<N>> {
-        Needs::met_by(Format::current())
     }
 }
 

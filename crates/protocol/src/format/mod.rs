@@ -1,12 +1,13 @@
 //! The version of everything that servers store or send to each other.
 //!
-//! One number, the [`Format`], covers all of it. A build reads and writes every format from
-//! [`Format::FIRST`] to [`Format::NEWEST`], with one set of types: a field or a variant that a
-//! later format added says so ([`Since`], [`OptionalSince`], [`Needs`]), and takes no bytes in
-//! earlier ones. `docs/upgrades.md` has the recipe.
+//! One number, the [`Format`], covers all of it. A build reads every format from [`Format::FIRST`]
+//! to [`Format::NEWEST`], and runs those from [`Format::FLOOR`] on, with one set of types: a field
+//! or a variant that a later format added says so ([`Since`], [`OptionalSince`], [`Needs`]), and
+//! takes no bytes in earlier ones. `docs/upgrades.md` has the recipe.
 //!
 //! Serde cannot pass an argument down to a field, so the format being read or written is kept in
-//! a thread-local for the length of [`Format::scope`].
+//! a thread-local for the length of [`Format::scope`]. Only serde reads it. Code that makes a
+//! decision is given its format as an argument.
 
 mod additions;
 mod stamped;
@@ -65,6 +66,15 @@ pub struct Unreadable {
 #[error("that cannot be said in format {0}; finish upgrading the cluster first")]
 pub struct Inexpressible(pub Format);
 
+/// A node speaks only formats from before [`Format::FLOOR`], of which this is the newest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "it speaks formats up to {0}, and this build runs only format {floor} and later; \
+     stop the older cell, and start all of its nodes on this build",
+    floor = Format::FLOOR
+)]
+pub struct TooOld(pub Format);
+
 impl FormatError {
     /// Adds what was being read when this error arose.
     pub fn in_reading(self, what: impl fmt::Display) -> Unreadable {
@@ -73,8 +83,11 @@ impl FormatError {
 }
 
 impl Format {
-    /// The oldest format.
+    /// The oldest format that this build reads.
     pub const FIRST: Format = Format(1);
+    /// The oldest format that this build runs. It logs nothing in an older one, and refuses the nodes that speak
+    /// only those.
+    pub const FLOOR: Format = Format(3);
     /// The newest format that this build speaks.
     pub const NEWEST: Format = Format(4);
 
@@ -87,8 +100,12 @@ impl Format {
         (Format::FIRST.0..=Format::NEWEST.0).map(Format)
     }
 
-    /// The format of the innermost [`scope`](Format::scope), or the first outside any. Only the
-    /// markers read it. Code that makes a decision is given its format as an argument.
+    /// Every real format that a cell can use, oldest first.
+    pub fn runnable() -> impl Iterator<Item = Format> {
+        (Format::FLOOR.0..=Format::NEWEST.0).map(Format)
+    }
+
+    /// The format of the innermost [`scope`](Format::scope), or the first outside any.
     pub(crate) fn current() -> Format {
         CURRENT.get()
     }
@@ -115,6 +132,11 @@ impl Format {
         } else {
             Ok(())
         }
+    }
+
+    /// Checks that this build can run beside a node whose newest format is this one.
+    pub fn check_floor(self) -> Result<(), TooOld> {
+        if self < Format::FLOOR { Err(TooOld(self)) } else { Ok(()) }
     }
 
     /// Reads a value with no tag, whose format is known by other means.
@@ -156,7 +178,7 @@ impl Format {
 
 impl Default for Format {
     fn default() -> Format {
-        Format::FIRST
+        Format::FLOOR
     }
 }
 

@@ -17,7 +17,6 @@ use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Overview, Refusal};
 use ironfield_protocol::api::Cluster;
-use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, GroupId, NodeId};
 use ironfield_server_membership::RunId;
 use ironfield_server_membership::gossip::Introduction;
@@ -51,14 +50,6 @@ impl Rpc for AdminCommand {
     const NAME: &str = "order";
     const IS_REPEATABLE: bool = false;
     type Response = Cluster;
-
-    /// A host of format 1 would carry these two out in its own way, which can change saved turns.
-    fn needs(&self) -> Format {
-        match self {
-            AdminCommand::AcceptLoss { .. } | AdminCommand::AcceptDamage { .. } => Format(2),
-            _ => Format::FIRST,
-        }
-    }
 
     async fn handle(self, node: &Node) -> Result<Cluster> {
         match self {

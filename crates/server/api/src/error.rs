@@ -54,12 +54,10 @@ impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Error {
         let code = match refusal {
             Refusal::NotLeader { .. } | Refusal::Unavailable => ProblemCode::Unavailable,
-            Refusal::LogLost(_) | Refusal::NoTrace(_) | Refusal::Held(_) => {
-                ProblemCode::Unavailable
-            }
+            Refusal::LogLost(_) | Refusal::NoTrace(_) | Refusal::Held => ProblemCode::Unavailable,
             Refusal::LoadingInterrupted | Refusal::Disbanded(_) => ProblemCode::Unavailable,
-            Refusal::MayBeLost(_) => ProblemCode::Unavailable,
-            Refusal::TurnsLost | Refusal::Sealed(_) => ProblemCode::Conflict,
+            Refusal::MayBeLost => ProblemCode::Unavailable,
+            Refusal::TurnsLost | Refusal::Sealed => ProblemCode::Conflict,
             Refusal::Full => ProblemCode::Overloaded,
             Refusal::NoSuchMatch => ProblemCode::NotFound,
             Refusal::Archived | Refusal::NotEnded | Refusal::KeyReused => ProblemCode::Conflict,

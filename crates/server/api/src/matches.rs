@@ -83,7 +83,7 @@ async fn status_after(node: &Node, id: MatchId, call: Call) -> Result<MatchStatu
     let lookup = async {
         let otherwise = match AtLeader(call).handle(node).await {
             Ok(Ok(reply)) => return unless_outranked(node, status_in(reply)?).await,
-            Ok(Err(lost @ (Refusal::Sealed(_) | Refusal::MayBeLost(_)))) => {
+            Ok(Err(lost @ (Refusal::Sealed | Refusal::MayBeLost))) => {
                 let archived = archived_status(node, id, gone(lost.clone())).await;
                 return archived.map_err(|error| match error.code() {
                     ProblemCode::NotFound => Error::conflict(lost),
@@ -156,7 +156,7 @@ pub fn gone(refusal: Refusal) -> Error {
     match refusal {
         Refusal::Archived => Error::not_found("the archive no longer has it: see its retention"),
         // Only `Inspect` may call it lost, once the whole archive has been read.
-        Refusal::Sealed(_) | Refusal::MayBeLost(_) => Error::not_found(refusal),
+        Refusal::Sealed | Refusal::MayBeLost => Error::not_found(refusal),
         other => other.into(),
     }
 }

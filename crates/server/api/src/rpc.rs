@@ -64,7 +64,7 @@ pub trait Rpc: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
     /// The last part of its URL, which must never change.
     const NAME: &str;
     /// The format that added this call. Calling an older node fails with `unavailable`.
-    const SINCE: Format = Format::FIRST;
+    const SINCE: Format = Format::FLOOR;
     /// Whether [`Node::call_cell`] may repeat it at another host, if one does not answer. If not, a
     /// call that was answered, even with a refusal, has no second copy that could arrive later.
     const IS_REPEATABLE: bool = true;
@@ -79,7 +79,7 @@ pub trait Rpc: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
     /// The format that every node of the called cell must speak for this request. If either end is older, that is a
     /// `conflict`, and no other host is tried.
     fn needs(&self) -> Format {
-        Format::FIRST
+        Format::FLOOR
     }
 
     /// Runs on the node that is called.
@@ -152,7 +152,10 @@ pub async fn serve<R: Rpc>(node: &Node, body: Bytes) -> Vec<u8> {
         node.newest_format_for(&request).can_read(format).map(|()| (format, request))
     });
     let (format, answer) = match read {
-        Ok((format, request)) => (format, request.handle(node).await),
+        Ok((format, request)) => match format.check_floor() {
+            Ok(()) => (format, request.handle(node).await),
+            Err(why) => (format, Err(Error::caused_by("the calling node is too old", why))),
+        },
         Err(why) => {
             let format = body.first().map_or(newest, |&asked_in| newest.min(Format(asked_in)));
             (format, Err(Error::caused_by("the RPC request", why)))
@@ -191,7 +194,7 @@ impl Node {
         let url = &to.url;
         let mut format = self.newest_format_for(request);
         let too_old = || match request.needs() {
-            Format::FIRST => Ok(None),
+            Format::FLOOR => Ok(None),
             needed => Err(Error::conflict(format_args!(
                 "that was not passed on to {url}, and cannot be done until every node is upgraded and speaks format {needed}"
             ))),
@@ -216,7 +219,10 @@ impl Node {
                 .read_tagged::<Result<_>>(&body)
                 .map_err(|error| Error::caused_by(url, error))?
             {
-                (theirs, _) if theirs < format => format = theirs,
+                (theirs, _) if theirs < format => {
+                    theirs.check_floor().map_err(|why| Error::caused_by(url, why))?;
+                    format = theirs;
+                }
                 (_, answer) => return answer.map(Some),
             }
         }

@@ -1,7 +1,7 @@
 //! Hosts in one process, driven through their handles alone.
 
 use ironfield_core_host::{Call, Health, Reply};
-use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
 use ironfield_protocol::{CellId, Identity, MatchSpec, NodeId, NodeInfo};
@@ -270,8 +270,8 @@ fn cell_with_costly_names(root: &Path) -> [Running; 3] {
 
 /// A search and a listing, each of which must look at every name.
 fn calls_for_nobody() -> [Call; 2] {
-    let mut search = Call::Search(Needs::met_by(Format::NEWEST).unwrap(), Box::default(), 50);
-    let Call::Search(_, filter, _) = &mut search else { unreachable!() };
+    let mut search = Call::Search(Box::default(), 50);
+    let Call::Search(filter, _) = &mut search else { unreachable!() };
     (_, filter.player) = Format::NEWEST.read_tagged(&Format::NEWEST.tagged(&"nobody")).unwrap();
     [search, Call::List { after: None, search: "nobody".into(), phase: None, limit: 50 }]
 }

@@ -145,7 +145,7 @@ impl Membership {
         let agrees = view.digest() == gossip.digest;
         GossipReply {
             id: self.me().id,
-            format_in_use: self.versions().in_use(),
+            format_in_use: self.versions().for_a_stranger(),
             status: node.status(),
             load: Some(node.load()),
             entries: if agrees { Vec::new() } else { view.entries().cloned().collect() },

@@ -16,7 +16,7 @@ use crate::etcd::Etcd;
 use crate::signed::Secrets;
 use crate::{CellRecord, Membership, Ousted, View};
 use anyhow::{Context, Result, ensure};
-use ironfield_protocol::format::Format;
+
 use ironfield_protocol::{CellId, NodeId};
 use published::Published;
 use std::sync::Arc;
@@ -210,10 +210,8 @@ impl Registry {
                 etcd.put(&key, &published.secrets.sign(&key, &entry)?).await?;
                 published.note_written(entry);
             }
-            let keeps_tombstones = membership.versions().in_use() == Format::FIRST;
-            for id in
-                published.take_removed(&view, keeps_tombstones).into_iter().filter(|_| may_write)
-            {
+
+            for id in published.take_removed(&view).into_iter().filter(|_| may_write) {
                 etcd.delete(&node_key(cell, id)).await?;
             }
             metrics::gauge!("ironfield_registry_up").set(1);

@@ -13,7 +13,7 @@ pub struct Versions {
 
 impl Versions {
     pub(crate) fn new(newest: Format) -> Versions {
-        Versions { newest, in_use: Format::FIRST.0.into(), unreadable: OnceLock::new() }
+        Versions { newest, in_use: Format::FLOOR.0.into(), unreadable: OnceLock::new() }
     }
 
     /// The newest format that this node speaks.
@@ -24,6 +24,12 @@ impl Versions {
     /// The format that the cell is known to use. A node of the cell must speak at least this.
     pub fn in_use(&self) -> Format {
         Format(self.in_use.load(Relaxed))
+    }
+
+    /// The format to name to a node whose own is not known, and which stops if it lacks that one. This build may have
+    /// been started by mistake in a cell from before the floor, which must run on. So the floor is not named.
+    pub fn for_a_stranger(&self) -> Format {
+        Some(self.in_use()).filter(|&it| it > Format::FLOOR).unwrap_or(Format::FIRST)
     }
 
     /// Notes that the cell uses `format`, and halts if this node does not speak it.

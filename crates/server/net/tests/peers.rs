@@ -134,7 +134,7 @@ fn frames_of_any_size_arrive_in_order_with_and_without_tls() {
 
 #[test]
 fn a_connection_speaks_the_newest_version_that_both_ends_know() {
-    for (theirs, agreed) in [(1u8, Format::FIRST), (200, Format::NEWEST)] {
+    for (theirs, agreed) in [(3u8, Format(3)), (200, Format::NEWEST)] {
         let mut nodes = [host(1, None)];
         let (me, mut hello) = (NodeInfo { id: NodeId(2), ..NodeInfo::default() }, vec![0]);
         let (from, to) = (Membership::new(me).view().me().clone(), Identity::default());
@@ -475,4 +475,26 @@ fn a_flood_from_one_address_displaces_no_other_addresss_handshake() {
     let flood = Vec::from_iter((0..count).map(|_| call_from(3)));
     let is_closed = |socket: &std::net::TcpStream| socket.peek(&mut [0]).is_ok_and(|len| len == 0);
     assert!(is_closed(&flood[0]) && !is_closed(&honest));
+}
+
+/// The hello that opens a connection also names no format that such a node lacks, since that would stop it.
+#[test]
+fn a_node_from_before_the_floor_is_refused_and_told_why() {
+    let mut nodes = [host(1, None)];
+    let (me, mut hello) = (NodeInfo { id: NodeId(2), ..NodeInfo::default() }, vec![0]);
+    let (from, to) = (Membership::new(me).view().me().clone(), Identity::default());
+    frame::put(&mut hello, &(3u8, (2u8, 2u8), Purpose::Edge, from, to));
+    let address = nodes[0].membership.me().peer_address.clone().unwrap();
+    let mut caller = std::net::TcpStream::connect(address).unwrap();
+    caller.write_all(&hello).unwrap();
+    let answer = std::thread::spawn(move || {
+        let mut answer = Vec::new();
+        std::io::Read::read_to_end(&mut caller, &mut answer).ok();
+        String::from_utf8_lossy(&answer).into_owned()
+    });
+    assert!(run(&mut nodes, 30.0, |_| answer.is_finished()));
+    let answer = answer.join().unwrap();
+    assert!(answer.contains("node 2 is too old: it speaks formats up to 2"), "{answer}");
+    assert_eq!(nodes[0].versions, []);
+    assert_eq!(nodes[0].membership.versions().for_a_stranger(), Format::FIRST);
 }

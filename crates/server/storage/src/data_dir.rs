@@ -70,7 +70,7 @@ impl DataDir {
         let segments = Segments::new(root.join("segments"), disk.clone());
         let dir = DataDir { root: root.to_owned(), disk, segments, format, _lock: lock };
         if dir.load(format_file::NAME).map_err(failed)?.is_none() {
-            dir.save_format(Format::FIRST).map_err(failed)?;
+            dir.save_format(Format::FLOOR).map_err(failed)?;
         }
         if owner.is_none() {
             dir.save_owner(host).map_err(failed)?;

@@ -38,6 +38,9 @@ pub struct Layouts {
     format: Format,
     definitions: BTreeSet<String>,
     golden_bytes: String,
+    recorded: String,
+    /// The recorded types that this build no longer has.
+    retired: Vec<String>,
 }
 
 /// Compares the types that `list` adds with the record called `name`, in every format.
@@ -45,14 +48,28 @@ pub struct Layouts {
 /// # Panics
 /// If any of them differs.
 pub fn check(name: &str, list: impl Fn(&mut Layouts)) {
-    for format in Format::all() {
-        let mut layouts = Layouts::new(format);
-        list(&mut layouts);
-        let (path, now) = (folder(format).join(format!("{name}.txt")), layouts.text());
+    check_in(Format::all(), name, list);
+}
+
+/// The same for types that are never stored, and so occur only in the formats that a cell can use.
+pub fn check_sent(name: &str, list: impl Fn(&mut Layouts)) {
+    check_in(Format::runnable(), name, list);
+}
+
+fn check_in(formats: impl Iterator<Item = Format>, name: &str, list: impl Fn(&mut Layouts)) {
+    for format in formats {
+        let path = folder(format).join(format!("{name}.txt"));
         let recorded = fs::read_to_string(&path).unwrap_or_default();
-        if now == recorded {
+        let mut layouts = Layouts { recorded, ..Layouts::new(format) };
+        list(&mut layouts);
+        let now = layouts.text();
+        if now == layouts.recorded || is_frozen(format) && layouts.keep_the_record() {
             continue;
         }
+        let (recorded, now) = match is_frozen(format) {
+            true => (without_markers(&layouts.recorded), without_markers(&now)),
+            false => (layouts.recorded, now),
+        };
         let may_change = !is_frozen(format) || is_renaming(&recorded, &now);
         if may_change && is_recording() {
             fs::create_dir_all(folder(format)).and_then(|()| fs::write(&path, now)).unwrap();
@@ -64,6 +81,12 @@ pub fn check(name: &str, list: impl Fn(&mut Layouts)) {
         };
         panic!("format {format} of `{name}` has changed:\n{}{advice}", difference(&recorded, &now));
     }
+}
+
+/// The text without its `Needs` markers. They take no bytes, and are deleted once every format that runs has their variant.
+fn without_markers(text: &str) -> String {
+    let markers = [("needs: (), ", ""), ("format: (), ", ""), ("((), ", "("), ("(())", "")];
+    markers.iter().fold(text.into(), |text, (marker, rest)| text.replace(marker, rest))
 }
 
 /// Whether only names have changed. The same names in another order are a change of layout.
@@ -89,7 +112,31 @@ fn difference(recorded: &str, now: &str) -> String {
 
 impl Layouts {
     fn new(format: Format) -> Layouts {
-        Layouts { format, definitions: BTreeSet::new(), golden_bytes: String::new() }
+        let (definitions, golden_bytes, recorded, retired) = Default::default();
+        Layouts { format, definitions, golden_bytes, recorded, retired }
+    }
+
+    /// Says that a message which a frozen format has is no longer sent or answered.
+    pub fn retire(&mut self, what: &str) -> &mut Layouts {
+        self.retired.push(format!("{what}: "));
+        self
+    }
+
+    /// Whether the types are those that were recorded for a frozen format.
+    fn keep_the_record(&self) -> bool {
+        let (recorded, now) = (without_markers(&self.recorded), without_markers(&self.text()));
+        let (Some(recorded), Some(now)) =
+            (recorded.split_once(GOLDEN_BYTES), now.split_once(GOLDEN_BYTES))
+        else {
+            return false;
+        };
+        let [recorded_types, types] = [recorded.0, now.0].map(|it| BTreeSet::from_iter(it.lines()));
+        if self.format < Format::FLOOR {
+            // Nothing is logged in this format, so the types may have more variants. `add` has read its golden bytes.
+            return types.is_superset(&recorded_types);
+        }
+        let is_kept = |line: &&str| !self.retired.iter().any(|what| line.starts_with(what));
+        types.is_subset(&recorded_types) && recorded.1.lines().filter(is_kept).eq(now.1.lines())
     }
 
     /// The format being checked, so that a type can be left out of those from before it existed.
@@ -105,12 +152,23 @@ impl Layouts {
         self.definitions.extend(traced.definitions);
         for value in &traced.values {
             let bytes = self.format.tagged(value);
-            // It must also read back as what it was. The tracer's own strings are static.
-            let (_, read): (_, T) = self.format.read_tagged(bytes.clone().leak()).unwrap();
-            assert_eq!(self.format.tagged(&read), bytes, "`{what}` does not read back");
+            self.read_back::<T>(what, &bytes);
             writeln!(self.golden_bytes, "{what}: {}", hex::encode(bytes)).unwrap();
         }
+        if is_frozen(self.format) {
+            let recorded =
+                self.recorded.lines().filter_map(|it| it.strip_prefix(what)?.strip_prefix(": "));
+            recorded.for_each(|it| self.read_back::<T>(what, &hex::decode(it).unwrap()));
+        }
         self
+    }
+
+    /// Checks that `bytes` are read as a `T` that is written in the same way.
+    fn read_back<T: Serialize + Deserialize<'static>>(&self, what: &str, bytes: &[u8]) {
+        // The tracer's own strings are static.
+        let read = self.format.read_tagged::<T>(bytes.to_vec().leak());
+        let written = read.map(|(_, value)| self.format.tagged(&value));
+        assert_eq!(written.as_deref(), Ok(bytes), "`{what}` does not read back");
     }
 
     fn text(&self) -> String {

@@ -17,7 +17,6 @@ use crate::sim::{Sim, World};
 use crate::tally;
 use fastrand::Rng;
 use ironfield_core_host::inspect::{AgeRecord, Ages, DiskState, Incarnation, Past, sender_age};
-use ironfield_protocol::format::Format;
 use ironfield_protocol::{NodeId, Time, TurnNumber};
 use std::time::Duration;
 
@@ -74,8 +73,7 @@ pub fn note_rollback(machine: usize, disk: &mut Disk, world: &mut World) {
         // The loss stays on record, since a reboot and another backup would hide it again.
         return;
     }
-    world.operator.losses.has_restored_format_1 |=
-        disk.read_log().adopted_format() == Format::FIRST;
+
     let past = state.register.ages.of(node(machine)).clone();
     let record = state
         .register
@@ -195,10 +193,9 @@ impl Sim<'_> {
                 && bot.would_return(oracle)
                 && bot.checker.turns_received() > changed_by
         };
-        // Format 1 has no holds.
-        let predates_holds = self.world.operator.losses.has_restored_format_1;
         oracle.is_rolled_back(room)
-            && (predates_holds
-                || !model.is_cut_off && !model.is_archived && !self.bots.iter().any(would_tell))
+            && !model.is_cut_off
+            && !model.is_archived
+            && !self.bots.iter().any(would_tell)
     }
 }

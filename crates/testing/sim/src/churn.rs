@@ -35,7 +35,7 @@ const RETURNS: [Fault; 12] = [
 pub static FOREIGN_FILES: LazyLock<Files> = LazyLock::new(|| {
     let (faults, skip, last_host_at) = Default::default();
     let mut scenario = Scenario { faults, skip, last_host_at, ..Scenario::from_seed(u64::MAX) };
-    scenario.config.format_max = Format::FIRST;
+    scenario.config.format_max = Format::FLOOR;
     Sim::new(&scenario).files_at_heal(0)
 });
 

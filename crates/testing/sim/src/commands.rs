@@ -15,7 +15,6 @@ use fastrand::Rng;
 use ironfield_core_host::inspect::DiskState;
 use ironfield_core_host::{Call, OrderAnswers, OrderCase, OrderFailure, Overview, Refusal, Reply};
 use ironfield_protocol::NodeId;
-use ironfield_protocol::format::{Format, Needs};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -226,12 +225,6 @@ impl Sim<'_> {
             hosts: world.listed().map(|at| (node(at), zone(at))).collect(),
             cores: command.evidence.iter().map(|(&host, it)| (host, it)).collect(),
             given_up: host.core.given_up(),
-            format: host.core.format(),
-            speaks: command
-                .evidence
-                .keys()
-                .map(|&it| (it, world.builds.of(machine_of(it))))
-                .collect(),
         };
         let mut missed = case.missed(&command.answers);
         match (command.step, case.check()) {
@@ -272,13 +265,12 @@ impl Sim<'_> {
 
 impl Command {
     fn call_as_of(&self, overviews: &BTreeMap<NodeId, Overview>) -> Call {
-        let (host, needs) =
-            (node(self.subject), Needs::met_by(Format::NEWEST).expect("it is 2 or later"));
+        let host = node(self.subject);
         let call = match self.order {
             HostOrder::GiveUp => Call::GiveUp { host, given_up: true },
             HostOrder::TakeBack => Call::GiveUp { host, given_up: false },
             HostOrder::AcceptLoss => Call::AcceptLoss(host),
-            HostOrder::Decommission => Call::Decommission(needs, host),
+            HostOrder::Decommission => Call::Decommission(host),
         };
         let versions = overviews.values().flat_map(|it| &it.versions).filter(|it| it.0 == host);
         Call::AsOf(versions.map(|it| it.1).max().unwrap_or(0), Box::new(call))

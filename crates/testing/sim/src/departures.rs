@@ -16,7 +16,6 @@ use fastrand::Rng;
 use ironfield_core_host::inspect::DiskState;
 use ironfield_core_host::{Call, RemovalCase};
 use ironfield_protocol::Time;
-use ironfield_protocol::format::{Format, Needs};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -150,7 +149,7 @@ impl Sim<'_> {
 
     /// Returns whether the host is removed. If it is not, this gives the command that is due, if it `may_act`.
     fn remove_if_safe(&mut self, at: usize, may_act: bool) -> bool {
-        let (host, format) = (node(at), Needs::met_by(Format::NEWEST).expect("it is 2 or later"));
+        let host = node(at);
         let cores = self.world.operator.latest_overviews();
         let versions = cores.values().flat_map(|core| &core.versions).filter(|it| it.0 == host);
         let version = versions.map(|it| it.1).max().unwrap_or(0);
@@ -160,12 +159,9 @@ impl Sim<'_> {
             return case.is_recorded();
         }
         if !case.is_requested() {
-            self.call_at_every_host(Call::AsOf(
-                version,
-                Box::new(Call::Decommission(format, host)),
-            ));
+            self.call_at_every_host(Call::AsOf(version, Box::new(Call::Decommission(host))));
         } else if case.obstacle().is_none() {
-            let (call, is_dead) = (case.call(format), !case.cores.contains_key(&host));
+            let (call, is_dead) = (case.call(), !case.cores.contains_key(&host));
             let census = Census::take(&self.machines[..self.world.scenario.hosts]);
             // Answers prove nothing about the backups that several disks have been given since.
             let harmed = self.world.oracle.causes.disks_harmed.as_ref().map(|it| *it.end());

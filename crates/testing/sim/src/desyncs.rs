@@ -5,13 +5,10 @@ use crate::event_queue::ms;
 use crate::scenario::{Scenario, pick};
 use fastrand::Rng;
 use ironfield_protocol::MatchSpec;
-use ironfield_protocol::format::Format;
 
 impl Scenario {
     pub(crate) fn plant_desync(&mut self, rng: &mut Rng) {
-        let is_upgraded = self.config.format_max > Format::FIRST;
-        let seats =
-            pick(rng, if is_upgraded { &[2, 2, 2, 3, 3, 3, 3, 5, 5, 9, 33, 160] } else { &[2, 3] });
+        let seats = pick(rng, &[2, 2, 2, 3, 3, 3, 3, 5, 5, 9, 33, 160]);
         // A bot goes wrong halfway to the time at which it misbehaves. That is often just before a fault.
         let fault_at = rng.choice(&self.faults).map_or(self.heal_at / 2, |it| it.at);
         let plan = &mut self.matches[0];

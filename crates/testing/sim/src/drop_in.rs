@@ -7,18 +7,17 @@ use crate::quitters::Move;
 use crate::scenario::{MatchPlan, Scenario, pick};
 use fastrand::Rng;
 use ironfield_protocol::Seat;
-use ironfield_protocol::format::Format;
 
 /// A newcomer that lies does so about its forerunner's turns and snapshots too.
 const NEWCOMERS: [Behaviour; 8] =
     [Honest, Honest, Honest, Diverging, Equivocating, Forging, Flooding, Restarting];
 
 impl Scenario {
-    /// Gives each match a seat whose player leaves, an open one if the cell's format allows, and a script.
+    /// Gives each match a seat whose player leaves, an open one unless it is resumed, and a script.
     pub(crate) fn add_drop_ins(&mut self, rng: &mut Rng) {
         for plan in &mut self.matches {
             let (leaver, extra) = (Seat(plan.spec.seats), Seat(plan.spec.seats + 1));
-            let is_open = self.config.format_max > Format::FIRST && plan.recorded_turns == 0;
+            let is_open = plan.recorded_turns == 0;
             plan.players.extend([Cued, if is_open { Open } else { Honest }]);
             (plan.spec.seats, plan.end_at) = (plan.spec.seats + 2, None);
             let any = Seat(rng.u8(..leaver.0));

@@ -70,8 +70,7 @@ pub struct Losses {
     pub sole_copies: BTreeSet<GroupId>,
     /// The disks that have started with nothing to show that they are old, since the cell was whole.
     pub hidden: Vec<Rollback>,
-    /// Set once a host has started on a disk from before its cell used format 2.
-    pub has_restored_format_1: bool,
+
     /// Set once the cell's founding is on no disk but those of `written_off`. The cell is then founded
     /// anew, and knows no earlier key.
     pub is_cell_erased: bool,

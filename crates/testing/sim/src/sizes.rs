@@ -3,7 +3,6 @@
 use crate::bot::Behaviour::{self, *};
 use crate::scenario::{Scenario, pick};
 use fastrand::Rng;
-use ironfield_protocol::format::Format;
 use ironfield_protocol::limits::SEATS_MAX;
 
 const ODD: [Behaviour; 11] = [
@@ -21,11 +20,8 @@ const ODD: [Behaviour; 11] = [
 ];
 
 impl Scenario {
-    /// Gives the first match another number of seats, if the cell's format can hold it.
+    /// Gives the first match another number of seats.
     pub(crate) fn resize_first_match(&mut self, rng: &mut Rng) {
-        if self.config.format_max == Format::FIRST {
-            return;
-        }
         let plan = &mut self.matches[0];
         let seats = pick(rng, &[1, 1, 9, 9, 10, 10, 16, 33, 65, 160, SEATS_MAX]);
         let added = |_| if rng.u32(..8) == 0 { pick(rng, &ODD) } else { Honest };

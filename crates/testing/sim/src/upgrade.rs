@@ -35,25 +35,22 @@ pub struct Builds {
     has_heard: [[bool; MACHINES_MAX]; MACHINES_MAX],
     /// The hosts whose loss has been accepted, which hold no format back.
     pub written_off: BTreeSet<usize>,
-    /// The host at which `init` has founded a new cell, until it restarts.
-    pub founder: Option<usize>,
 }
 
 impl Builds {
     pub fn new(first: Format) -> Builds {
         let all = [first; MACHINES_MAX];
-        let adopted = [Format::FIRST; MACHINES_MAX];
+        let adopted = [Format::FLOOR; MACHINES_MAX];
         Builds {
             running: all,
             installed: all,
             ever_run: all,
             adopted,
-            in_use: Format::FIRST,
+            in_use: Format::FLOOR,
             first,
             restored: adopted,
             has_heard: Default::default(),
             written_off: BTreeSet::new(),
-            founder: None,
         }
     }
 
@@ -62,7 +59,6 @@ impl Builds {
     }
 
     pub fn on_start(&mut self, machine: usize) {
-        self.founder.take_if(|it| *it == machine);
         self.running[machine] = self.installed[machine];
         self.ever_run[machine] = self.ever_run[machine].max(self.running[machine]);
     }
@@ -109,16 +105,15 @@ impl Builds {
         self.adopted[machine] = self.adopted[machine].max(format);
     }
 
-    /// Checks that a format is first used only once all those hosts have adopted it. A cell that `init` founds has
+    /// Checks that a format is first used only once all those hosts have adopted it. A cell that `is_new` has
     /// nothing to roll back to, so there they need only have run it.
-    pub fn on_used(&mut self, machine: usize, format: Format, oracle: &mut Oracle) {
+    pub fn on_used(&mut self, machine: usize, format: Format, is_new: bool, oracle: &mut Oracle) {
         if format > self.in_use {
-            let reached =
-                if self.founder == Some(machine) { &self.ever_run } else { &self.adopted };
+            let reached = if is_new { &self.ever_run } else { &self.adopted };
             let is_due = self.have_all_reached(machine, reached, format);
             oracle.expect("formats", is_due, || format!("format {format} was used too soon"));
             oracle.tally.add(tally::FORMATS_ACTIVATED, (format > self.first).into());
-            oracle.on_newer_format();
+
             self.in_use = format;
         }
     }
@@ -163,7 +158,7 @@ impl Scenario {
         let mut scenario =
             Scenario { fault_mode: FaultMode::Overlapping, ..Scenario::from_seed(seed) };
         let rng = &mut Rng::with_seed(seed.rotate_left(32)).fork();
-        let builds: Vec<_> = Format::all().chain([Format::REHEARSAL]).collect();
+        let builds: Vec<_> = Format::runnable().chain([Format::REHEARSAL]).collect();
         let (old, new) = rng.choice(builds.windows(2)).map(|pair| (pair[0], pair[1])).unwrap();
         let mut machines: Vec<_> = (0..scenario.machines()).collect();
         rng.shuffle(&mut machines);

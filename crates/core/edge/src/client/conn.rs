@@ -11,7 +11,6 @@ use crate::overload::meter::{Meter, Rates};
 use crate::overload::scheduler::{Class, Scheduler, Work};
 use crate::{ConnId, SocketKind};
 use ironfield_protocol::client::{Action, ServerMessage, Start};
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::ticket::Grant;
 use ironfield_protocol::upstream::{Epoch, FeedId, ToHost, Urgency};
 use ironfield_protocol::{InputSeq, Link, MatchId, PackedDigest, Seat, Time, TurnNumber, frame};
@@ -144,13 +143,11 @@ pub struct Player {
 }
 
 impl Player {
-    /// What tells the leader of this action, over an upstream connection of this `format`.
-    pub fn act<'a>(&self, feed: FeedId, format: Format, action: Action<'a>) -> ToHost<'a> {
+    /// What tells the leader of this action.
+    pub fn act<'a>(&self, feed: FeedId, action: Action<'a>) -> ToHost<'a> {
         let seat = self.seat;
-        match (action, self.leave_date, Needs::met_by(format)) {
-            (Action::Leave, Some(played), Some(needs)) => {
-                ToHost::DatedLeave { needs, feed, seat, played }
-            }
+        match (action, self.leave_date) {
+            (Action::Leave, Some(played)) => ToHost::DatedLeave { feed, seat, played },
             _ => ToHost::Act { feed, seat, action },
         }
     }

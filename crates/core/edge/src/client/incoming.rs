@@ -11,7 +11,6 @@ use ironfield_protocol::client::{
     Action, Aside, ClientMessage, CloseReason, NEEDS_VERSION_2, SPEAKS_VERSION_2, ServerMessage,
     VERSION, VERSION_2, version_for,
 };
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::limits::{CLIENT_FRAME_MAX, OUTCOME_BYTES_MAX};
 use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{InputSeq, Link, Time, frame};
@@ -239,7 +238,7 @@ impl Edge {
                 if let Some(route) = feed.route().filter(|_| !is_held) {
                     let upstream = self.upstreams.get_mut(&route.host);
                     let upstream = upstream.expect("a route ends with its upstream connection");
-                    upstream.send(&player.act(route.id, upstream.format, action));
+                    upstream.send(&player.act(route.id, action));
                 }
             }
             (Err(why), Action::Input { seq, .. }) => {
@@ -260,10 +259,8 @@ impl Edge {
         let (route, player) = (self.feeds[client.feed].route(), client.role.player());
         let player = player.expect("only players log in");
         let (seat, is_news) = (player.seat, player.login.replace(login).is_none());
-        if let Some(route) = route.filter(|_| is_news)
-            && let Some(needs) = Needs::met_by(self.upstream(route).format)
-        {
-            self.upstream(route).send(&ToHost::Login { needs, feed: route.id, seat, login });
+        if let Some(route) = route.filter(|_| is_news) {
+            self.upstream(route).send(&ToHost::Login { feed: route.id, seat, login });
         }
     }
 
@@ -275,11 +272,9 @@ impl Edge {
         let Some((next_turn, None)) = player.came_with else { return };
         player.came_with = Some((next_turn, Some(link)));
         let seat = player.seat;
-        if let Some(route) = route
-            && let Some(needs) = Needs::met_by(self.upstream(route).format)
-        {
+        if let Some(route) = route {
             let feed = route.id;
-            self.upstream(route).send_now(&ToHost::LateLink { needs, feed, seat, next_turn, link });
+            self.upstream(route).send_now(&ToHost::LateLink { feed, seat, next_turn, link });
         }
     }
 

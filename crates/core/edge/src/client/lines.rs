@@ -7,7 +7,6 @@ use crate::client::conn::{Client, Role};
 use crate::feed::{FeedKey, FeedState};
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::Stall;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::line::{Endpoint, Sample};
 use ironfield_protocol::upstream::{FeedId, ToHost};
 use ironfield_protocol::{Seat, Time};
@@ -85,13 +84,7 @@ impl Edge {
             lag_turns: line.lag_turns,
         };
         let wants_pings = line.wants_pings;
-        self.tell_leader(key, |needs, feed| ToHost::Sample {
-            needs,
-            feed,
-            seat,
-            sample,
-            wants_pings,
-        });
+        self.tell_leader(key, |feed| ToHost::Sample { feed, seat, sample, wants_pings });
         Some(Reading { packets, lost, ..reading })
     }
 
@@ -110,7 +103,7 @@ impl Edge {
         let kept = &mut player.line.last_stalls;
         kept.push(Reported { at: now, stall, left_late });
         kept.drain(..kept.len().saturating_sub(STALLS_PER_SAMPLE_MAX.into()));
-        self.tell_leader(key, |needs, feed| ToHost::Stall { needs, feed, seat, stall, left_late });
+        self.tell_leader(key, |feed| ToHost::Stall { feed, seat, stall, left_late });
     }
 
     /// Tells a leader that has just opened the feed of its players' recent stalls. A timeline lists each once.
@@ -123,13 +116,7 @@ impl Edge {
                 let since_ms = (now - at).as_millis().try_into().unwrap_or(u32::MAX);
                 stall.ago_ms = stall.ago_ms.saturating_add(since_ms);
                 if stall.ago_ms < STALLS_RETOLD_FOR_MS {
-                    self.tell_leader(key, |needs, feed| ToHost::Stall {
-                        needs,
-                        feed,
-                        seat,
-                        stall,
-                        left_late,
-                    });
+                    self.tell_leader(key, |feed| ToHost::Stall { feed, seat, stall, left_late });
                 }
             }
         }
@@ -140,7 +127,7 @@ impl Edge {
         let feed = &mut self.feeds[key];
         let turn = feed.ring.next();
         if feed.has_players() && feed.note_overdue(turn) {
-            self.tell_leader(key, |needs, feed| ToHost::Overdue { needs, feed, turn });
+            self.tell_leader(key, |feed| ToHost::Overdue { feed, turn });
         }
     }
 
@@ -172,17 +159,13 @@ impl Edge {
         }
     }
 
-    /// Sends a message that may be lost, unless the leader is too old for it or has much else to read.
-    fn tell_leader<const FORMAT: u8>(
-        &mut self,
-        key: FeedKey,
-        message: impl FnOnce(Needs<FORMAT>, FeedId) -> ToHost<'static>,
-    ) {
+    /// Sends a message that may be lost, unless the leader has much else to read.
+    fn tell_leader(&mut self, key: FeedKey, message: impl FnOnce(FeedId) -> ToHost<'static>) {
         if let FeedState::Open(route) = self.feeds[key].state
             && let upstream = self.upstream(route)
-            && let Some(needs) = Needs::met_by(upstream.format).filter(|_| !upstream.is_crowded())
+            && !upstream.is_crowded()
         {
-            upstream.send(&message(needs, route.id));
+            upstream.send(&message(route.id));
         }
     }
 }

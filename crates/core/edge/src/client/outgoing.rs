@@ -16,7 +16,6 @@ use ironfield_protocol::broadcast::EVERY_SNAPSHOT;
 use ironfield_protocol::client::{
     ANY_SNAPSHOT, CloseReason, ServerMessage, Start, Welcome, cut_off_detail,
 };
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::limits::{self, CHUNK_BYTES_MAX, spectator_packets_per_s};
 use ironfield_protocol::upstream::{FeedId, StoredSnapshot, ToHost};
 use ironfield_protocol::{InputSeq, NodeId, PackedDigest, Time, TurnNumber, frame};
@@ -192,13 +191,8 @@ impl Edge {
                 && turns_in(&out[start..]).next().is_some_and(|turn| !turn.follows(link))
                 && let Some(route) = feed.route()
                 && let Some(upstream) = self.upstreams.get_mut(&route.host)
-                && let Some(needs) = Needs::met_by(upstream.format)
             {
-                upstream.send_now(&ToHost::OtherHistory {
-                    needs,
-                    feed: route.id,
-                    seat: player.seat,
-                });
+                upstream.send_now(&ToHost::OtherHistory { feed: route.id, seat: player.seat });
             }
         }
         if out.is_empty() && now - conn.wrote_at >= alive_after(feed.period()) {

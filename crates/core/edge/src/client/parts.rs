@@ -5,7 +5,6 @@ use crate::feed::FeedKey;
 use crate::overload::scheduler::{Class, Work};
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::ServerMessage;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{Seat, StateHash, Time, TurnNumber};
 
@@ -38,9 +37,9 @@ impl Edge {
         let seat = player.seat;
         if let Some(route) = route
             && let upstream = self.upstream(route)
-            && let Some(needs) = Needs::met_by(upstream.format).filter(|_| !upstream.is_crowded())
+            && !upstream.is_crowded()
         {
-            upstream.send(&ToHost::Parts { needs, feed: route.id, seat, turn, hash, parts });
+            upstream.send(&ToHost::Parts { feed: route.id, seat, turn, hash, parts });
         }
     }
 }

@@ -5,7 +5,6 @@ use crate::feed::FeedKey;
 use crate::overload::scheduler::{Class, Work};
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::ServerMessage;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::signal::SIGNAL_BYTES_MAX;
 use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{Seat, SeatSet, Time};
@@ -20,9 +19,9 @@ impl Edge {
         let seat = player.expect("only players signal").seat;
         if let Some(route) = route.filter(|_| payload.len() <= SIGNAL_BYTES_MAX)
             && let upstream = self.upstream(route)
-            && let Some(needs) = Needs::met_by(upstream.format).filter(|_| !upstream.is_crowded())
+            && !upstream.is_crowded()
         {
-            upstream.send(&ToHost::Signal { needs, feed: route.id, seat, to, payload });
+            upstream.send(&ToHost::Signal { feed: route.id, seat, to, payload });
         }
     }
 

@@ -8,7 +8,7 @@ use crate::upstream::cut_off::CutOff;
 use crate::upstream::second_path::RelayRequest;
 use crate::{ConnId, Edge, UpstreamEffect};
 use ironfield_protocol::client::CloseReason;
-use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::{SEALED_TERM, ToHost, Urgency};
 use ironfield_protocol::{CellId, GroupId, MatchId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -188,8 +188,8 @@ impl Edge {
         let urgency = if feed.has_players() { Urgency::Player } else { Urgency::Spectator };
         let (turns, upstream) = (feed.head, self.upstream(route));
         upstream.send_now(&ToHost::Open { feed: route.id, match_id, from, urgency });
-        if let Some(needs) = Needs::met_by(upstream.format).filter(|_| turns > 0) {
-            upstream.send_now(&ToHost::Had { needs, feed: route.id, turns });
+        if turns > 0 {
+            upstream.send_now(&ToHost::Had { feed: route.id, turns });
         }
         self.counts.feeds_opened += 1;
         players.into_iter().for_each(|conn| self.attach(now, conn));
@@ -268,7 +268,7 @@ impl Edge {
             upstream.send(&outcome);
         }
         for action in player.unsaved.goodbyes() {
-            upstream.send(&player.act(feed, upstream.format, action));
+            upstream.send(&player.act(feed, action));
         }
     }
 

@@ -5,7 +5,6 @@ use ironfield_core_edge::ConnId;
 use ironfield_protocol::client::{
     Aside, ClientMessage, CloseReason, ServerMessage, Start, VERSION, turns_kept,
 };
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{SEALED_TERM, ToEdge, ToHost};
@@ -20,8 +19,8 @@ fn claims(rig: &Rig, host: usize) -> Vec<Option<TurnNumber>> {
 }
 
 fn cut_off(rig: &mut Rig, host: usize, turns: TurnNumber) {
-    let (needs, feed) = (Needs::met_by(Format::NEWEST).unwrap(), rig.hosts[host].feed.unwrap());
-    rig.host_says(host, &ToEdge::CutOff { needs, feed, turns });
+    let feed = rig.hosts[host].feed.unwrap();
+    rig.host_says(host, &ToEdge::CutOff { feed, turns });
 }
 
 fn told(rig: &Rig, client: usize) -> Option<TurnNumber> {
@@ -166,17 +165,15 @@ fn a_player_whose_link_leads_to_no_old_turn_is_reported_and_sent_away() {
     });
     rig.wait_ms(500);
     let reports = rig.hosts[0].received().into_iter().filter_map(|message| match message {
-        ToHost::OtherHistory { needs, feed, seat } => Some((needs, feed, seat)),
+        ToHost::OtherHistory { feed, seat } => Some((feed, seat)),
         _ => None,
     });
-    let [(needs, feed, seat @ Seat(1))] = Vec::from_iter(reports)[..] else {
-        panic!("not one report")
-    };
+    let [(feed, seat @ Seat(1))] = Vec::from_iter(reports)[..] else { panic!("not one report") };
     let conn = rig.hosts[0].received().into_iter().find_map(|message| match message {
         ToHost::Attach { seat: Seat(1), conn, .. } => Some(conn),
         _ => None,
     });
-    rig.host_says(0, &ToEdge::OtherHistory { needs, feed, seat, conn: conn.unwrap() });
+    rig.host_says(0, &ToEdge::OtherHistory { feed, seat, conn: conn.unwrap() });
     rig.wait_ms(20);
     assert_eq!((rig.clients[other].bye(), told(&rig, other)), (Some(CloseReason::Ended), None));
 }

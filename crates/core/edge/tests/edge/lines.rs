@@ -58,11 +58,10 @@ fn pings_share_a_turns_write_and_never_reach_a_client_that_has_not_asked() {
     let (mut rig, new, old) = new_and_old();
     let (message, mut pings) = (ServerMessage::Pings(Vec::new()), Vec::new());
     frame::put(&mut pings, &message);
-    let (needs, feed) =
-        (format::Needs::met_by(format::Format::NEWEST).unwrap(), rig.hosts[0].feed.unwrap());
+    let feed = rig.hosts[0].feed.unwrap();
     let writes = rig.clients[new].writes.len();
     for seat in [0, 1].map(Seat) {
-        rig.host_says(0, &ToEdge::Pings { needs, feed, seat, pings: &pings });
+        rig.host_says(0, &ToEdge::Pings { feed, seat, pings: &pings });
     }
     rig.wait_ms(60);
     rig.play(3);

@@ -2,7 +2,6 @@
 
 use crate::rig::*;
 use ironfield_protocol::client::Aside;
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::frame;
 
 #[test]
@@ -18,9 +17,9 @@ fn only_a_game_with_parts_is_asked_for_them_and_it_is_heard_once_for_each_reques
     let answer = Aside::Parts { turn: 10, hash: 7.into(), parts: b"\0" };
     say(&mut rig, clients[0], Aside::HasParts);
     say(&mut rig, clients[0], answer);
-    let (needs, feed) = (Needs::met_by(Format::NEWEST).unwrap(), rig.hosts[0].feed.unwrap());
+    let feed = rig.hosts[0].feed.unwrap();
     for seat in [0, 1].map(Seat) {
-        rig.host_says(0, &ToEdge::PartsWanted { needs, feed, seat, turn: 10 });
+        rig.host_says(0, &ToEdge::PartsWanted { feed, seat, turn: 10 });
     }
     clients.repeat(2).into_iter().for_each(|client| say(&mut rig, client, answer));
     let asked = |it| if let ServerMessage::PartsWanted { turn } = it { Some(turn) } else { None };

@@ -60,10 +60,7 @@ fn dates_reach_each_new_leader_and_a_refused_leave_reaches_none() {
         assert_eq!((outcomes, leaves(host), host.actions()), (1, 1, vec![]));
     }
     let refusal = rig.hosts[1].received().into_iter().find_map(|it| match it {
-        ToHost::Attach { feed, seat, conn, .. } => {
-            let needs = format::Needs::met_by(format::Format::NEWEST)?;
-            Some(ToEdge::LeaveRefused { needs, feed, seat, conn })
-        }
+        ToHost::Attach { feed, seat, conn, .. } => Some(ToEdge::LeaveRefused { feed, seat, conn }),
         _ => None,
     });
     rig.host_says(1, &refusal.unwrap());

@@ -1,7 +1,6 @@
 //! Clients whose games are behind, and which have stopped reading for a while.
 
 use crate::rig::*;
-use ironfield_protocol::format::{Format, Needs};
 
 fn times_told(rig: &Rig, host: usize) -> usize {
     rig.hosts[host].count(|it| matches!(it, ToHost::SlowReader { .. }))
@@ -58,10 +57,10 @@ fn blocked_player() -> (Rig, usize, FeedId, u64) {
 #[test]
 fn signals_do_not_stop_the_inputs_of_a_player_who_is_not_reading() {
     let (mut rig, player, feed, serial) = blocked_player();
-    let needs = Needs::met_by(Format::NEWEST).unwrap();
+
     for _ in 0..200 {
         let to = vec![(Seat(0), serial)];
-        rig.host_says(0, &ToEdge::Signal { needs, feed, from: Seat(1), to, payload: &[0; 256] });
+        rig.host_says(0, &ToEdge::Signal { feed, from: Seat(1), to, payload: &[0; 256] });
     }
     assert!(rig.is_read(player));
 }

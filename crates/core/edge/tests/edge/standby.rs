@@ -378,8 +378,8 @@ fn an_older_standby_gets_no_turn_that_it_cannot_read() {
     rig.says(clients[1], &ClientMessage::Ping { token: SPEAKS_VERSION_2 });
     clients.iter().for_each(|&it| rig.says(it, &ClientMessage::Fetch { from: 0, until: 9 }));
     rig.wait_ms(20);
-    let needs = format::Needs::met_by(format::Format::NEWEST).unwrap();
-    rig.host_says(0, &ToEdge::NeedsVersion2 { needs, feed: rig.hosts[0].feed.unwrap() });
+
+    rig.host_says(0, &ToEdge::NeedsVersion2 { feed: rig.hosts[0].feed.unwrap() });
     rig.save_empty(1);
     rig.save(|turn| turn.event(Event::BackendInput { payload: vec![1] }));
     rig.play(1);

@@ -3,7 +3,6 @@
 use crate::rig::*;
 use ironfield_protocol::SeatSet;
 use ironfield_protocol::client::{Aside, SPEAKS_VERSION_2};
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::signal::Recipients;
 
 fn newer_player(rig: &mut Rig, seat: u8) -> usize {
@@ -20,8 +19,8 @@ fn an_older_client_is_refused_before_a_turn_that_it_cannot_read() {
         (newer_player(&mut rig, 0), [rig.player(1, 0), rig.spectator(Start::Turn(0))]);
     rig.play(1);
     rig.wait_ms(200);
-    let (needs, feed) = (Needs::met_by(Format::NEWEST).unwrap(), rig.hosts[0].feed.unwrap());
-    rig.host_says(0, &ToEdge::NeedsVersion2 { needs, feed });
+    let feed = rig.hosts[0].feed.unwrap();
+    rig.host_says(0, &ToEdge::NeedsVersion2 { feed });
     let after = [rig.player(1, 0), rig.spectator(Start::Turn(0))];
     rig.play(2);
     let got = |client: usize| (rig.clients[client].turns(), rig.clients[client].bye());
@@ -39,9 +38,9 @@ fn a_signal_goes_only_to_the_named_connection_and_only_if_that_can_read_it() {
     let holder =
         |it| if let ToHost::Attach { seat, conn, .. } = it { Some((seat, conn)) } else { None };
     let holders = rig.hosts[0].received().into_iter().filter_map(holder).collect();
-    let (needs, feed) = (Needs::met_by(Format::NEWEST).unwrap(), rig.hosts[0].feed.unwrap());
+    let feed = rig.hosts[0].feed.unwrap();
     for (to, payload) in [(holders, b"here"), (vec![(Seat(0), 999)], b"gone")] {
-        rig.host_says(0, &ToEdge::Signal { needs, feed, from: Seat(1), to, payload });
+        rig.host_says(0, &ToEdge::Signal { feed, from: Seat(1), to, payload });
     }
     rig.wait_ms(20);
     let signal =

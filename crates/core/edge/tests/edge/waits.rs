@@ -1,7 +1,6 @@
 //! A client that the edge keeps waiting is sent elsewhere within 5 s, and no other client is.
 
 use crate::rig::*;
-use ironfield_protocol::format::{Format, Needs};
 
 const NEWEST: Start = Start::Snapshot { before: TurnNumber::MAX };
 
@@ -43,13 +42,13 @@ fn a_joiner_is_kept_for_as_long_as_the_leader_says_that_its_snapshot_is_coming()
     let player = rig.hello(match_id(), Grant::Seat(Seat(0)), NEWEST);
     for _ in 0..20 {
         rig.play(5);
-        let (needs, feed) = (Needs::met_by(Format::NEWEST).unwrap(), rig.hosts[0].feed.unwrap());
+        let feed = rig.hosts[0].feed.unwrap();
         let Some(ToHost::FindSnapshot { before, .. }) =
             rig.hosts[0].received().into_iter().find(is_query)
         else {
             panic!("the edge has not asked");
         };
-        rig.host_says(0, &ToEdge::StillFinding { needs, feed, before });
+        rig.host_says(0, &ToEdge::StillFinding { feed, before });
     }
     assert_eq!(rig.hosts[0].count(is_query), 1);
     assert_sent_away_in_time(&mut rig, player);

@@ -10,7 +10,6 @@ use bytes::Bytes;
 use ironfield_core_room::Order;
 use ironfield_core_search::{Filter, Findings};
 use ironfield_protocol::api::{ArchivedSnapshot, MatchStatus, Phase};
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, GroupId, MatchId, MatchSpec, NodeId, TurnNumber};
@@ -100,25 +99,25 @@ pub enum Call {
     /// Says that the cell had another founding before this one, which has this number. So it may have
     /// had groups of which no disk has a trace. The answer is `Reply::Done`.
     NoteRefounding(u64),
-    /// Asks whether the cell's upgrade is final, so that it takes a `Save`. The answer is `Reply::Done`.
-    MaySave(Needs<2>),
+    /// Nothing asks this any more. The answer is `Reply::Done`.
+    MaySave,
     /// Takes a step in suspending or forking a match.
-    Save(Needs<2>, MatchId, SaveCall),
+    Save(MatchId, SaveCall),
     /// Tells this cell of those that have answered [`OtherKeys::HasNone`] about it. The answer is as to `FindKey`.
-    Clear(Needs<2>, KeyRequest, BTreeSet<CellId>),
+    Clear(KeyRequest, BTreeSet<CellId>),
     /// Asks for this host's own copy of a match's timeline. The answer is `Reply::Timeline`.
-    Timeline(Needs<2>, MatchId),
+    Timeline(MatchId),
     /// Finds the newest of the matches led by this host that fit, up to that many. The answer is `Reply::Found`.
-    Search(Needs<2>, Box<Filter>, usize),
+    Search(Box<Filter>, usize),
     /// Gives that host up, and records that it is to be removed. The caller sends this to every host, as it
     /// does `GiveUp`. The answer is `Reply::Done`.
-    Decommission(Needs<2>, NodeId),
+    Decommission(NodeId),
     /// Removes that host, in the way that [`RemovalCase::call`](crate::RemovalCase::call) says. The caller
     /// sends this to every host. The answer is `Reply::Done`.
-    Remove { format: Needs<2>, host: NodeId, was_lost: bool },
+    Remove { host: NodeId, was_lost: bool },
     /// Says whether this host's data directory has evidence of a divergence that the archive may lack. The
     /// answer is `Reply::Done`.
-    NoteEvidence(Needs<3>, bool),
+    NoteEvidence(bool),
 }
 
 /// A step in suspending or forking a match.
@@ -155,10 +154,10 @@ pub enum Reply {
     Overview(Overview),
     Done,
     /// The turn that holds an announcement, or will, and the match's status.
-    Announced(Needs<2>, TurnNumber, Box<MatchStatus>),
-    Timeline(Needs<2>, Box<TimelineCopy>),
+    Announced(TurnNumber, Box<MatchStatus>),
+    Timeline(Box<TimelineCopy>),
     /// What a search has found, and a listing of no matches that says which groups it has covered.
-    Found(Needs<2>, Findings, Listing),
+    Found(Findings, Listing),
 }
 
 /// The reason why a [`Call`] failed.
@@ -216,17 +215,17 @@ pub enum Refusal {
     #[error(
         "the match is held until its players have confirmed its turns, as after a power cut; ask again"
     )]
-    Held(Needs<2>),
+    Held,
     /// No replica of the match's sealed group knows it. This stands only if the archive lacks it too.
     #[error(
         "the match's group was sealed, and no disk or archive has the match: unless it has expired, it was cut off, and none of its turns was kept"
     )]
-    Sealed(Needs<3>),
+    Sealed,
     /// The match's group does not know it, but has had a hold. This stands only if the archive lacks it too.
     #[error(
         "no disk or archive has the match, but its hosts have all restarted, and cannot rule out that they are on backups from before it was created"
     )]
-    MayBeLost(Needs<3>),
+    MayBeLost,
 }
 
 /// Where the turns of an ended match are: first its block in each of `segments` on this host, then

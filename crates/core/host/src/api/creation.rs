@@ -14,7 +14,6 @@ use crate::api::keys::{KeyRequest, KnownCell, OtherKeys};
 use crate::group::idempotency;
 use fastrand::Rng;
 use ironfield_protocol::api::MatchStatus;
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, MatchId, MatchSpec, NodeId, Time};
 use places::Places;
@@ -64,7 +63,7 @@ pub enum Recipient {
 #[derive(Debug)]
 pub enum Step {
     /// Wait for `after`, make the call, and pass the result to [`Creation::on_answer`]. No answer
-    /// counts as [`Refusal::Unavailable`]. So does a [`Call::Clear`] for a cell of format 1, which must not be sent.
+    /// counts as [`Refusal::Unavailable`].
     Ask {
         after: Duration,
         cell: CellId,
@@ -249,7 +248,7 @@ impl Creation {
         }
         let have_none = self.asked.iter().filter(|(_, others)| **others == OtherKeys::HasNone);
         let have_none = have_none.map(|(&cell, _)| cell).collect();
-        let call = Call::Clear(Needs::met_by(Format::NEWEST)?, self.asking.clone(), have_none);
+        let call = Call::Clear(self.asking.clone(), have_none);
         (self.has_reported, self.awaiting) = (true, Awaiting::Report { next_width });
         Some(ask_leaders(&[self.asking.home], call))
     }

@@ -2,7 +2,7 @@
 
 use crate::api::call::Refusal;
 use crate::context::Context;
-use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::format::Format;
 use serde::Serialize;
 use std::fmt::Display;
 
@@ -11,7 +11,7 @@ impl Context {
     pub fn require_format(&self, needed: Format, what: impl Display) -> Result<(), Refusal> {
         if needed <= self.formats.in_use {
             Ok(())
-        } else if self.formats.may_reach(needed, &self.cell, self.me()) {
+        } else if needed <= self.formats.within_reach(&self.cell) {
             // A new cell, or one whose last old node has just gone, is about to use it.
             Err(Refusal::Unavailable)
         } else {
@@ -27,10 +27,5 @@ impl Context {
         let mut formats = (self.formats.in_use.0..=Format::NEWEST.0).map(Format);
         let needed = formats.find(|it| it.try_tagged(value).is_ok());
         self.require_format(needed.unwrap_or(Format::REHEARSAL), "that cannot be done")
-    }
-
-    pub fn require_saves(&self) -> Result<Needs<2>, Refusal> {
-        self.require_format(Format(2), "no match can be suspended or forked")?;
-        Needs::met_by(self.formats.in_use).ok_or(Refusal::Unavailable)
     }
 }

@@ -4,10 +4,9 @@
 //! The register spreads whatever one host does, and no other's refusal undoes that. So the whole cell is
 //! looked at before any host is told, and one host, the *arbiter*, is told before the rest.
 
-use crate::api::call::{Call, HostView, Overview, Refusal, Reply, Role};
+use crate::api::call::{Call, HostView, Overview, Refusal, Reply};
 use crate::raft::members::REPLICAS;
 use ironfield_protocol::NodeId;
-use ironfield_protocol::format::Format;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What the nodes of a cell have just said that bears on one order.
@@ -19,10 +18,6 @@ pub struct OrderCase<'a> {
     pub cores: BTreeMap<NodeId, &'a Overview>,
     /// The hosts that an operator has given up.
     pub given_up: Vec<NodeId>,
-    /// The newest format that any node says the cell uses.
-    pub format: Format,
-    /// The newest format of each host and gateway that answered.
-    pub speaks: BTreeMap<NodeId, Format>,
 }
 
 /// Why an order is not known to have been carried out.
@@ -47,20 +42,13 @@ impl OrderCase<'_> {
         {
             return Err(OrderFailure::Refused(format!("host {host} is not lost: it is running")));
         }
-        self.check_format()?;
+
         match self.lack_of_quorum(&self.cores.keys().copied().collect()) {
             Some(why) => Err(OrderFailure::Unheard(format!(
                 "{why}; give the command at a node that reaches most of the cell, or start the others"
             ))),
             None => Ok(()),
         }
-    }
-
-    /// Why the order must not be passed on to a host of the cell, if it must not. A build of format 2 would
-    /// refuse it too, but only after it had told those of format 1, which obey.
-    pub fn bar_to_forwarding(&self) -> Option<String> {
-        let Err(OrderFailure::Refused(why)) = self.check_format() else { return None };
-        self.hosts.keys().any(|it| self.speaks.get(it) == Some(&Format(2))).then_some(why)
     }
 
     /// The hosts that are to be told, lowest first. One that shows no sign of life learns it from the register.
@@ -139,7 +127,7 @@ impl OrderCase<'_> {
         match *self.bare_order() {
             Call::GiveUp { host, .. }
             | Call::AcceptLoss(host)
-            | Call::Decommission(_, host)
+            | Call::Decommission(host)
             | Call::Remove { host, .. } => Some(host),
             _ => None,
         }
@@ -147,32 +135,6 @@ impl OrderCase<'_> {
 
     fn is_seen(&self, host: NodeId, is_so: impl Fn(&HostView) -> bool) -> bool {
         self.cores.values().flat_map(|core| &core.hosts).any(|it| it.id == host && is_so(it))
-    }
-
-    /// A build of format 1 obeys either order by letting a group go on without turns that it may have saved.
-    fn check_format(&self) -> Result<(), OrderFailure> {
-        let is_barred = match *self.bare_order() {
-            _ if self.format > Format::FIRST => return Ok(()),
-            Call::AcceptLoss(_) => self.speaks.values().any(|&it| it == Format::FIRST),
-            Call::AcceptDamage(group) => {
-                let mut views = self.cores.values().flat_map(|core| &core.groups);
-                views.any(|it| it.id == group && (it.log_lost || it.role == Role::Recovering))
-            }
-            _ => return Ok(()),
-        };
-        if is_barred {
-            return Err(OrderFailure::Refused(
-                "the cell still uses format 1; first upgrade its other nodes, and then accept the loss of any \
-                 host that is gone"
-                    .into(),
-            ));
-        }
-        match self.recipients().into_iter().find(|it| !self.cores.contains_key(it)) {
-            Some(host) => Err(OrderFailure::Unheard(format!(
-                "host {host} is running, but does not say whether it has been upgraded"
-            ))),
-            None => Ok(()),
-        }
     }
 
     /// Says why the hosts that are `present` cannot speak for the cell, if the order needs that. The rest may be

@@ -5,7 +5,6 @@
 
 use crate::api::call::{Call, GroupView, Health, HostView, Overview, Role};
 use crate::raft::members::REPLICAS;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::{GroupId, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -107,9 +106,9 @@ impl RemovalCase<'_> {
     }
 
     /// The call that removes the host, unless something has been decided about it since these answers.
-    pub fn call(&self, format: Needs<2>) -> Call {
+    pub fn call(&self) -> Call {
         let was_lost = self.is_seen(self.host, |it| it.lost);
-        let removal = Call::Remove { format, host: self.host, was_lost };
+        let removal = Call::Remove { host: self.host, was_lost };
         Call::AsOf(self.version(self.host), Box::new(removal))
     }
 

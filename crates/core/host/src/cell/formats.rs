@@ -46,21 +46,20 @@ impl Formats {
     pub fn new(newest: Format) -> Formats {
         Formats {
             newest,
-            in_use: Format::FIRST,
-            adopting: (Format::FIRST, 0),
-            adopted: Format::FIRST,
+            in_use: Format::FLOOR,
+            adopting: (Format::FLOOR, 0),
+            adopted: Format::FLOOR,
             peers: BTreeMap::new(),
             edges: BTreeMap::new(),
             unanimous: None,
         }
     }
 
-    /// Restores the formats that this host had adopted and used before it restarted.
+    /// Restores the formats that this host had adopted and used before it restarted. On a disk from before
+    /// the floor it goes on in the floor, since no other host can be running an older format.
     pub fn resume(&mut self, restored: &Restored, wal: &mut Wal, out: &mut Outbox) {
         self.start_using(restored.in_use, wal, out);
-        if restored.adopted > self.required() {
-            self.adopt(restored.adopted, wal);
-        }
+        self.adopt(restored.adopted, wal);
     }
 
     /// The oldest format that a build must speak to start on this host's disk.
@@ -133,11 +132,10 @@ impl Formats {
         }
     }
 
-    /// Whether no node that this host has heard would keep the cell below `format` without the host `gone`.
-    pub fn may_reach(&self, format: Format, cell: &Cell, gone: NodeId) -> bool {
-        let mut heard = awaited(cell).filter(|&it| it != gone).flat_map(|it| self.peers.get(&it));
-        self.in_use >= format
-            || self.support().speaks >= format && heard.all(|(support, _)| support.speaks >= format)
+    /// The newest format that this host, its edges and every host that it has heard all speak.
+    pub fn within_reach(&self, cell: &Cell) -> Format {
+        let heard = awaited(cell).filter_map(|it| self.peers.get(&it));
+        heard.map(|(support, _)| support.speaks).fold(self.support().speaks, Format::min)
     }
 
     /// The formats that all hosts support. The result is `None` if a host is silent, since it may
@@ -156,7 +154,7 @@ impl Formats {
 
 /// The other hosts that must speak a format before it is used. One that is lost, or that has never run
 /// in a founded cell, has no disk that counts.
-pub fn awaited(cell: &Cell) -> impl Iterator<Item = NodeId> {
+fn awaited(cell: &Cell) -> impl Iterator<Item = NodeId> {
     let Register { key_group, incarnations, .. } = &cell.register;
     cell.others()
         .filter(move |&it| !cell.is_lost(it) && (key_group.is_none() || incarnations.has(it)))

@@ -65,12 +65,6 @@ impl Cell {
         })
     }
 
-    /// Whether that host may have a replica with no partner left, for all that this run has heard from it.
-    pub fn may_have_a_last_replica(&self, host: NodeId) -> bool {
-        self.get(host)
-            .is_none_or(|it| !it.ever_heard || it.status.partners_given_up as usize >= REPLICAS - 1)
-    }
-
     /// The running host whose replica of this sealed group knows most.
     pub fn sealed_replica(&self, now: Time, group: GroupId) -> Option<NodeId> {
         self.announcement(now, group).filter(|it| it.0 > rank(0)).map(|(_, host)| host)

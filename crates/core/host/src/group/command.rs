@@ -76,33 +76,32 @@ pub enum Command<'a> {
     GiveUpLoading(MatchId),
     /// Holds every live room, unless the log has a hold of the term `hold_from` or a later one by now.
     Hold {
-        needs: Needs<2>,
         hold: Hold,
         hold_from: u64,
         known: KnownTurns,
     },
     /// What a held room has heard so far.
-    Heard(Needs<2>, MatchId, Claims),
+    Heard(MatchId, Claims),
     /// Lets a held room go on, with all the turns of its log.
-    PlayOn(Needs<2>, MatchId),
+    PlayOn(MatchId),
     /// Cuts a held room off.
-    CutOff(Needs<2>, MatchId, CutOffReason),
+    CutOff(MatchId, CutOffReason),
     /// Keeps a match on its replicas for as long after its end as any may stay.
-    AwaitSlowReader(Needs<2>, MatchId),
+    AwaitSlowReader(MatchId),
     /// Ends the loading of a fork, which takes over this snapshot of its parent's.
-    FinishFork(Needs<2>, MatchId, Option<Box<ArchivedSnapshot>>),
+    FinishFork(MatchId, Option<Box<ArchivedSnapshot>>),
     /// Notes the cells that hold no key which has bypassed this one.
-    Clear(Needs<2>, KeyRequest, BTreeSet<CellId>),
+    Clear(KeyRequest, BTreeSet<CellId>),
     /// How long a held room has waited so far.
-    Waited(Needs<3>, MatchId, Waited),
+    Waited(MatchId, Waited),
     /// Cuts a room off for these claims, unless it has closed a turn since its hold.
-    CutOffLate(Needs<3>, MatchId, Claims),
+    CutOffLate(MatchId, Claims),
     /// Takes over some keys of a sealed key group.
-    InheritKeys(Needs<3>, Vec<TiedKey>),
+    InheritKeys(Vec<TiedKey>),
     /// Notes a seat that has come after a hold, with turns that the room lacks.
-    OtherHistory(Needs<3>, MatchId, Seat),
+    OtherHistory(MatchId, Seat),
     /// Notes that backups have lost a match which has clients, and removes it if they have left it loading.
-    GiveUpLost(Needs<3>, MatchId),
+    GiveUpLost(MatchId),
     /// Increments a counter in the state. It is proposed only in the rehearsal of an upgrade, where
     /// it stands for a new kind of command.
     Rehearse(Needs<REHEARSAL>),

@@ -9,7 +9,6 @@ use crate::group::hold::{Hold, KnownTurns};
 use crate::group::state::State;
 use crate::raft::consensus::Consensus;
 use crate::raft::log::{Body, Entry};
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::{MatchId, TurnNumber, frame};
 
@@ -44,10 +43,10 @@ impl DueHold {
             }
             *self = DueHold::Ready(known);
         }
-        if let (DueHold::Ready(known), Some(needs)) = (&*self, Needs::met_by(cx.formats.in_use)) {
+        if let DueHold::Ready(known) = &*self {
             let hold = Hold { term: consensus.term(), id: cx.rng.u64(1..) };
             let (hold_from, known) = (consensus.hold_from(), known.clone());
-            if consensus.propose(&Command::Hold { needs, hold, hold_from, known }, cx).is_some() {
+            if consensus.propose(&Command::Hold { hold, hold_from, known }, cx).is_some() {
                 *self = DueHold::Proposed;
             }
         }

@@ -14,10 +14,7 @@ pub fn open(feed: Feed, room: MatchId, from: Option<TurnNumber>, state: &State, 
         let why = FeedCloseReason::NoSuchMatch;
         return cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why });
     };
-    if cx.out.edge_format(feed.edge) < hosted.room.oldest_format() {
-        let why = FeedCloseReason::Overloaded;
-        return cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why });
-    }
+
     cx.feeds.rooms.insert(feed, (room.group(), slot));
     feed.tell_of_match(state, hosted, from, None, hosted.room.new_withdrawals(&mut 0), cx);
 }
@@ -36,7 +33,8 @@ pub fn on_feed(feed: Feed, slot: Slot, message: ToHost, state: &State, cx: &mut 
             let epoch = epoch.unwrap_or(Epoch { term: 0, count: 0 });
             // With a lower number, a game that has restarted would take an old input for its new one.
             let first_seq =
-                Sequencer::new(&hosted.room, cx.now, UploadPolicy::OnDemand).attach(cx.now, seat);
+                Sequencer::new(&hosted.room, cx.now, UploadPolicy::OnDemand, cx.formats.in_use)
+                    .attach(cx.now, seat);
             ToEdge::Attached { feed, seat, conn, epoch, first_seq }
         }
         (ToHost::FindSnapshot { feed, before }, _) => {

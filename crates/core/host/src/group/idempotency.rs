@@ -11,7 +11,7 @@
 use crate::api::call::{Refusal, Reply};
 use crate::api::keys::{KeyRequest, OtherKeys};
 use crate::group::tablets::{Row, Table, Tablets};
-use ironfield_protocol::format::{Needs, Since};
+use ironfield_protocol::format::{Format, Since};
 use ironfield_protocol::{CellId, Digest, MatchId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -87,8 +87,9 @@ impl Keys {
         request: Digest,
         candidate: MatchId,
         now_s: u32,
+        format: Format,
     ) -> Result<Reply, Refusal> {
-        self.ordered_keys_until_s(now_s);
+        self.ordered_keys_until_s(now_s, format);
         self.foreign_keys_until_s = expiry(now_s);
         self.find(key, request, now_s).unwrap_or_else(|| self.insert(key, request, candidate))
     }
@@ -100,10 +101,11 @@ impl Keys {
         candidate: MatchId,
         asked: &BTreeMap<CellId, OtherKeys>,
         now_s: u32,
+        format: Format,
     ) -> Result<Reply, Refusal> {
         // Even a caller whose key is here may not pass with a short list, since it may go on down the order.
         let found = self.find(asking.key, asking.request, now_s);
-        if let Some(answer) = self.admit(asking, now_s).map(Ok).or(found) {
+        if let Some(answer) = self.admit(asking, now_s, format).map(Ok).or(found) {
             return answer;
         }
         let have_none = asked.iter().filter(|(_, others)| **others == OtherKeys::HasNone);
@@ -119,15 +121,26 @@ impl Keys {
         self.insert(asking.key, asking.request, candidate)
     }
 
-    pub fn search(&mut self, asking: &KeyRequest, now_s: u32) -> Result<Reply, Refusal> {
+    pub fn search(
+        &mut self,
+        asking: &KeyRequest,
+        now_s: u32,
+        format: Format,
+    ) -> Result<Reply, Refusal> {
         let found = self.find(asking.key, asking.request, now_s);
-        let otherwise = self.clear(asking, &Cleared::new(), now_s);
+        let otherwise = self.clear(asking, &Cleared::new(), now_s, format);
         found.unwrap_or(Ok(otherwise))
     }
 
     /// Notes the cells that have answered [`OtherKeys::HasNone`] to this very request.
-    pub fn clear(&mut self, asking: &KeyRequest, have_none: &Cleared, now_s: u32) -> Reply {
-        self.admit(asking, now_s).unwrap_or_else(|| {
+    pub fn clear(
+        &mut self,
+        asking: &KeyRequest,
+        have_none: &Cleared,
+        now_s: u32,
+        format: Format,
+    ) -> Reply {
+        self.admit(asking, now_s, format).unwrap_or_else(|| {
             let is_empty = self.is_empty();
             let (heard, cleared) = self.others(asking);
             cleared.extend(have_none);
@@ -191,26 +204,26 @@ impl Keys {
     }
 
     /// Any key may be such a one, until the first command of format 2 begins to tell them apart.
-    fn ordered_keys_until_s(&mut self, now_s: u32) -> u32 {
+    fn ordered_keys_until_s(&mut self, now_s: u32, format: Format) -> u32 {
         let of_any_key = if self.is_empty() { 0 } else { expiry(now_s) };
-        match Needs::<2>::met_by_scope() {
-            Some(_) => *self.ordered_keys_until_s.get_or_insert(of_any_key),
-            None => of_any_key,
+        match format > Format::FIRST {
+            true => *self.ordered_keys_until_s.get_or_insert(of_any_key),
+            false => of_any_key,
         }
     }
 
     /// Takes note of the caller's list of cells. Returns an answer if the list lacks a cell that this
     /// one has heard of, which may have the key.
-    fn admit(&mut self, asking: &KeyRequest, now_s: u32) -> Option<Reply> {
+    fn admit(&mut self, asking: &KeyRequest, now_s: u32, format: Format) -> Option<Reply> {
         let (until_s, foreign_until_s) =
-            (self.ordered_keys_until_s(now_s), self.foreign_keys_until_s);
+            (self.ordered_keys_until_s(now_s, format), self.foreign_keys_until_s);
         let (heard, cleared) = self.others(asking);
         for &cell in &asking.cells {
             heard.entry(cell).or_insert(until_s);
         }
         let retired = heard.extract_if(.., |cell, _| asking.retired.contains(cell)).count();
-        if retired > 0 && Needs::<2>::met_by_scope().is_none() {
-            // Builds of format 1 skip the cells between a key's home and its match.
+        if retired > 0 && format == Format::FIRST {
+            // Builds of format 1 skipped the cells between a key's home and its match.
             cleared.clear();
             heard.values_mut().for_each(|until_s| *until_s = foreign_until_s.max(*until_s));
         }
@@ -254,7 +267,8 @@ mod tests {
     #[test]
     fn a_key_has_its_hour_though_the_steps_of_its_groups_age_grow_shorter() {
         let (mut keys, key) = (Keys::default(), Digest::of(b"key"));
-        keys.claim(key, key, MatchId::new(CellId(0), GroupId([0; 6]), 1), 0).unwrap();
+        keys.claim(key, key, MatchId::new(CellId(0), GroupId([0; 6]), 1), 0, Format::NEWEST)
+            .unwrap();
         // It came at the very end of a step of 60 s.
         keys.expire(60);
         (61..=60 + KEY_LIFE_S).for_each(|now_s| keys.expire(now_s));
@@ -268,7 +282,7 @@ mod tests {
         let (mut keys, id) = (Keys::default(), MatchId::new(CellId(0), GroupId([0; 6]), 1));
         let claim = |keys: &mut Keys, number: usize, now_s| {
             let key = Digest::of(&number.to_le_bytes());
-            keys.claim(key, key, id, now_s)
+            keys.claim(key, key, id, now_s, Format::NEWEST)
         };
         (0..KEYS_MAX).for_each(|number| _ = claim(&mut keys, number, 0));
         keys.make_tablet(1, 0);

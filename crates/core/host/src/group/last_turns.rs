@@ -8,6 +8,7 @@ use crate::group::command::{self, Command};
 use crate::group::state::State;
 use crate::storage::notes::Witnessed;
 use bytes::Bytes;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{Link, MatchId, Seat, TurnNumber};
 use std::collections::BTreeMap;
@@ -108,7 +109,7 @@ impl LastTurns {
 }
 
 /// Applies those of an entry's records that lead up to `witnessed` turns.
-pub fn apply(mut records: &[u8], witnessed: &Witnessed, state: &mut State) {
+pub fn apply(mut records: &[u8], format: Format, witnessed: &Witnessed, state: &mut State) {
     while let Ok((slot, record)) = command::take_record(&mut records) {
         if state.get(slot).is_some_and(|it| {
             witnessed.get(&it.id).is_some_and(|&(turns, _)| it.room.turns() < turns)
@@ -119,7 +120,7 @@ pub fn apply(mut records: &[u8], witnessed: &Witnessed, state: &mut State) {
                 true
             });
             let entry = Bytes::from(entry);
-            _ = state.apply(Command::Records(&entry), &entry, |_, _| {});
+            _ = state.apply(Command::Records(&entry), format, &entry, |_, _| {});
         }
     }
 }

@@ -3,7 +3,6 @@
 use crate::context::Context;
 use crate::feeds::{Feed, PAGE_BYTES};
 use crate::group::state::{Hosted, State};
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::{ToEdge, Withdrawal};
 use ironfield_protocol::{SeatSet, TurnNumber};
 use std::time::Duration;
@@ -44,9 +43,7 @@ impl Feed {
         missed.truncate((head - from) as usize);
         let from = head - missed.len() as TurnNumber;
 
-        let cut_off = Needs::met_by(cx.out.edge_format(edge)).filter(|_| hosted.cut_off.is_some());
-        // An edge that cannot be told of a cut-off learns only that no turn will follow.
-        let ended = hosted.is_over() && cut_off.is_none();
+        let ended = hosted.is_over() && hosted.cut_off.is_none();
         let (hold, due_in_ms) = (state.hold_id(), due_in.map(|it| it.as_millis() as u16));
         // This comes first, so that a client which is too old is not welcomed.
         self.tell_of_version(&hosted.room, cx);
@@ -60,8 +57,8 @@ impl Feed {
         for bytes in missed {
             cx.out.edge(edge, &ToEdge::Turn { feed, bytes });
         }
-        if let Some(needs) = cut_off {
-            cx.out.edge(edge, &ToEdge::CutOff { needs, feed, turns: head });
+        if hosted.cut_off.is_some() {
+            cx.out.edge(edge, &ToEdge::CutOff { feed, turns: head });
         }
     }
 }

@@ -84,7 +84,6 @@ impl Relays {
         if let Some(lease) = leases.iter_mut().find(|lease| lease.request.edge == request.edge) {
             lease.until = until;
         } else if leases.len() < feeds_max(hosted.room.spec())
-            && cx.out.edge_format(request.edge) >= hosted.room.oldest_format()
             && let Some(missed) = state.turns(hosted).if_few_from(request.from, TURN_BYTES_MAX)
         {
             let RelayRequest { edge, feed, .. } = request;
@@ -108,7 +107,7 @@ impl Relays {
     pub fn tell_of_revocations(&mut self, state: &State, cx: &mut Context) {
         for (&slot, leases) in &mut self.leases {
             let Some(hosted) = state.get(slot) else { continue };
-            leases.retain(|it| cx.out.edge_format(it.request.edge) >= hosted.room.oldest_format());
+
             leases.iter_mut().for_each(|lease| lease.tell_of_revocations(&hosted.room, cx));
         }
     }

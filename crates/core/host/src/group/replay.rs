@@ -19,7 +19,7 @@ pub fn replay(
         {
             state.enter_term(entry.at.term);
             let outcome = newest.read_tagged(encoded).and_then(|(format, command)| {
-                let outcome = format.scope(|| state.apply(command, encoded, |_, _| {}));
+                let outcome = state.apply(command, format, encoded, |_, _| {});
                 outcome.map_err(|_| FormatError::Mismatch(format))
             });
             let index = entry.at.index;

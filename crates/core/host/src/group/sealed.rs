@@ -16,7 +16,7 @@ use crate::group::state::{Compacted, State};
 use crate::ids::{BatchNumber, SegmentId};
 use crate::raft::log::{Body, Log};
 use crate::storage::notes::Witnessed;
-use ironfield_protocol::format::{Format, Needs, Unreadable};
+use ironfield_protocol::format::{Format, Unreadable};
 use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -79,7 +79,7 @@ impl Sealed {
         cx.wal.base(cx.now, id, &log);
         let matches = state.rooms().map(|(_, hosted)| hosted).filter(|hosted| !hosted.loading);
         let unarchived = matches.map(|hosted| (hosted.id, cx.now + REVIEW_EVERY)).collect();
-        let keys = Needs::<3>::met_by(cx.formats.in_use).map_or(Vec::new(), |_| state.tied_keys());
+        let keys = state.tied_keys();
         Ok(Sealed {
             id,
             log,
@@ -245,17 +245,17 @@ fn seal(mut state: State, log: &Log, witnessed: &Witnessed, newest: Format) -> S
     for entry in log.after(log.hard_state.commit) {
         let Body::Command(encoded) = &entry.body else { continue };
         let Ok((format, command)) = newest.read_tagged(encoded) else { continue };
-        format.scope(|| match command {
-            Command::Records(records) => last_turns::apply(records, witnessed, &mut state),
+        match command {
+            Command::Records(records) => last_turns::apply(records, format, witnessed, &mut state),
             // A later match or key may have been answered too. Recorded turns are the same in any history.
             Command::Create { .. }
             | Command::Preload { .. }
             | Command::FinishFork(..)
             | Command::Claim { .. }
             | Command::ClaimAtHome { .. }
-            | Command::InheritKeys(..) => _ = state.apply(command, encoded, |_, _| {}),
+            | Command::InheritKeys(..) => _ = state.apply(command, format, encoded, |_, _| {}),
             _ => {}
-        });
+        }
     }
     state.seal();
     state

@@ -3,7 +3,7 @@
 use crate::group::hold::{Claims, Held, KnownTurns, Lifted, Waited};
 use crate::group::state::Hosted;
 use ironfield_protocol::api::Phase;
-use ironfield_protocol::format::Needs;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{CutOff, CutOffReason, SeatSet, TurnNumber};
 
 impl Hosted {
@@ -47,8 +47,8 @@ impl Hosted {
     }
 
     /// Lets a held room go on.
-    pub(super) fn play_on(&mut self) {
-        let held = self.held.take().filter(|_| Needs::<3>::met_by_scope().is_some());
+    pub(super) fn play_on(&mut self, format: Format) {
+        let held = self.held.take().filter(|_| format >= Format(3));
         let other_history = self.lifted.take().map_or(SeatSet::EMPTY, |it| it.other_history);
         self.lifted =
             held.map(|held| Box::new(Lifted { turns: self.room.turns(), held, other_history }));

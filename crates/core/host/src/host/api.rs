@@ -4,7 +4,6 @@ use crate::api::call::{Call, CallId, Refusal, Reply};
 use crate::cell::placement;
 use crate::host::state::Host;
 use ironfield_protocol::GroupId;
-use ironfield_protocol::format::Needs;
 
 impl Host {
     pub(super) fn on_call(&mut self, id: CallId, call: Call) {
@@ -21,13 +20,12 @@ impl Host {
             Call::Inspect(room)
             | Call::End(room)
             | Call::Officiate(room, _)
-            | Call::Save(_, room, _)
+            | Call::Save(room, _)
             | Call::Recording(room)
-                if let Some(needs) = Needs::met_by(cx.formats.in_use)
-                    && cx.cell.register.disbanded_after_holds.contains_key(&room.group()) =>
+                if cx.cell.register.disbanded_after_holds.contains_key(&room.group()) =>
             {
                 Err(if self.tombstone_cannot_deny(room) {
-                    Refusal::MayBeLost(needs)
+                    Refusal::MayBeLost
                 } else {
                     Refusal::NoSuchMatch
                 })
@@ -37,12 +35,12 @@ impl Host {
             | Call::Inspect(room)
             | Call::End(room)
             | Call::Officiate(room, _)
-            | Call::Save(_, room, _)
+            | Call::Save(room, _)
             | Call::Recording(room) => match cx.cell.is_sealed(room.group()) {
                 true => Err(match (self.refuse_for_sealed(room.group(), Some(room)), call) {
                     (Refusal::NoSuchMatch, Call::Preload { .. }) => Refusal::LoadingInterrupted,
                     (Refusal::NoSuchMatch, call) if !matches!(call, Call::Create { .. }) => {
-                        Needs::met_by(self.format()).map_or(Refusal::NoSuchMatch, Refusal::Sealed)
+                        Refusal::Sealed
                     }
                     (refusal, _) => refusal,
                 }),
@@ -51,8 +49,8 @@ impl Host {
             Call::List { .. } | Call::Search(..) => {
                 self.scan_whole(&call).ok_or(Refusal::Unavailable)
             }
-            Call::MaySave(_) => cx.require_saves().map(|_| Reply::Done),
-            Call::Timeline(needs, room) => self.copy_timeline(needs, room),
+            Call::MaySave => Ok(Reply::Done),
+            Call::Timeline(room) => self.copy_timeline(room),
             Call::Overview => Ok(Reply::Overview(self.overview())),
             Call::Drain(draining) => {
                 cx.draining = draining;
@@ -68,7 +66,7 @@ impl Host {
             }
             Call::AsOf(version, order) => return self.on_order(id, *order, Some(version)),
             Call::Init => self.init(None),
-            Call::NoteEvidence(_, has_some) => {
+            Call::NoteEvidence(has_some) => {
                 self.has_evidence = Some(has_some);
                 Ok(Reply::Done)
             }

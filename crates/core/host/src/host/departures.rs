@@ -9,7 +9,6 @@ use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::storage::doubt::Loss;
 use ironfield_protocol::NodeId;
-use ironfield_protocol::format::Format;
 
 impl Host {
     /// Whether this host has learnt that its disk is no longer one of the cell's. It then does nothing more,
@@ -75,7 +74,7 @@ impl Host {
         let is_new = self.is_admitted() && !cell.register.decisions.has_ever_lost(cell.me);
         let knows_its_groups = !self.disk_checked_by.is_empty()
             && self.cx.wal.doubt().is_none_or(|it| it.loss == Loss::Unconfirmed && is_new);
-        if !knows_its_groups || self.cx.formats.in_use == Format::FIRST {
+        if !knows_its_groups {
             return;
         }
         let may_name = |replica: &Replica, host| match replica {
@@ -83,12 +82,10 @@ impl Host {
             _ if replica.damage().is_some() => true,
             _ => replica.log().is_none_or(|log| log.possible_members().contains(host)),
         };
-        // Before format 3 the register does not say who holds a sealed group.
-        let has_unrecorded_seals = self.format() < Format(3) && !cell.register.sealed.is_empty();
+
         let has_parted = |&host: &NodeId| {
             cell.health(now, host) == Health::GivenUp
                 && cell.is_silent(now, host)
-                && !(has_unrecorded_seals && cell.may_have_a_last_replica(host))
                 && !cell.register.departures.has_left_nothing(host)
                 && !self.replicas.iter().any(|(_, replica)| may_name(replica, host))
         };

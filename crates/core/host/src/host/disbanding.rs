@@ -7,7 +7,6 @@
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::wire::PeerMessage;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{GroupId, MatchId};
 
@@ -18,19 +17,18 @@ impl Host {
         if !groups.is_empty() {
             cov_mark::hit!(group_disbanded);
             tracing::info!(?groups, "disbanding groups that have stayed empty");
-            if Needs::<3>::met_by(self.format()).is_some() {
-                groups.retain(|&id| {
-                    let vintages = self
-                        .replicas
-                        .get(id)
-                        .and_then(Replica::state)
-                        .and_then(|it| it.vintages_if_held());
-                    let is_plain = vintages.is_none();
-                    self.cx.cell.register.disbanded_after_holds.extend(vintages.map(|it| (id, it)));
-                    is_plain
-                });
-                self.bury_held_groups();
-            }
+
+            groups.retain(|&id| {
+                let vintages = self
+                    .replicas
+                    .get(id)
+                    .and_then(Replica::state)
+                    .and_then(|it| it.vintages_if_held());
+                let is_plain = vintages.is_none();
+                self.cx.cell.register.disbanded_after_holds.extend(vintages.map(|it| (id, it)));
+                is_plain
+            });
+            self.bury_held_groups();
             self.cx.cell.broadcast(&mut self.cx.out, &PeerMessage::Tombstones(groups.clone()));
             self.on_tombstones(groups);
         }

@@ -7,7 +7,6 @@ use crate::storage::doubt::Loss;
 use crate::storage::witness::Reliance;
 use crate::wire::PeerMessage;
 use ironfield_protocol::NodeId;
-use ironfield_protocol::format::Format;
 use std::time::Duration;
 
 /// A replica whose only peer has forgotten it is without a leader within this time.
@@ -99,11 +98,10 @@ impl Host {
         }
     }
 
-    /// Only a host of format 1 founds a group whose id has no check. So once none is left, none ever will be.
+    /// Only format 1 founded groups whose ids have no check. So once none is left, none ever will be.
     fn note_if_all_ids_are_checked(&mut self) {
         let cell = &mut self.cx.cell;
         if !cell.register.untraced.hosts_of_checked_ids.contains(&cell.me)
-            && self.cx.formats.in_use > Format::FIRST
             && cell.has_seen_its_key_group_led()
             && cell.has_led_replicas_everywhere(self.cx.now)
             && cell.knows_only_checked_ids()

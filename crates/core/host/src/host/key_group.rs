@@ -133,8 +133,6 @@ impl Host {
         } else if !self.is_unanimous(voters) {
             Err(Refusal::Unavailable)
         } else if self.propose_key_group() {
-            let proposal = self.cx.wal.notes.proposal().filter(|_| is_new);
-            self.founding.of_init = proposal.and_then(Register::key_group_id);
             Ok(Reply::Done)
         } else {
             Err(Refusal::Invalid("a cell needs three hosts, of which two must be running".into()))
@@ -151,6 +149,10 @@ impl Host {
             self.cx.cell.register.untraced.losses.insert(self.cx.rng.u64(1..));
         }
         let cx = &mut self.cx;
+        if cx.cell.register.founding.is_none() {
+            // No host has anything of a new cell to read, so its format waits for none to adopt it.
+            cx.formats.advance_to(cx.formats.within_reach(&cx.cell), &mut cx.wal, &mut cx.out);
+        }
         let register = &cx.cell.register;
         founders.incarnations.merge(register.incarnations.iter());
         if let Some(lost) = register.key_group_id() {
@@ -189,12 +191,6 @@ impl Host {
     /// Starts this host's replica of the key group, if the register invites it.
     pub(super) fn join_key_group(&mut self) {
         if let Some(KeyGroup { id, founders, .. }) = self.cx.cell.register.key_group.clone() {
-            // An absent host has nothing of a new cell to read, so the newest format does not wait for it.
-            let (newest, cx) = (self.cx.formats.newest, &mut self.cx);
-            if self.founding.of_init == Some(id) && cx.formats.may_reach(newest, &cx.cell, cx.me())
-            {
-                cx.formats.advance_to(newest, &mut cx.wal, &mut cx.out);
-            }
             self.accept_invitation(id, founders);
         }
     }

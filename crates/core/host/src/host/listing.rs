@@ -9,7 +9,6 @@ use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use ironfield_core_search::{Filter, Findings, Key, Text, Version, fold};
 use ironfield_protocol::api::{MatchPage, Phase};
-use ironfield_protocol::format::Needs;
 use std::borrow::Cow;
 
 const LIST_MAX: usize = 1000;
@@ -19,7 +18,7 @@ const STEP_WORK: usize = 1024;
 
 enum Question {
     List(Text),
-    Search(Needs<2>, Box<Filter>),
+    Search(Box<Filter>),
 }
 
 /// A listing or a search that is under way.
@@ -66,11 +65,11 @@ impl Host {
                 unread.sort_unstable_by_key(|key| std::cmp::Reverse(key.id));
                 (Question::List(Text::new(search)), limit.min(LIST_MAX))
             }
-            Call::Search(needs, ref filter, limit) => {
+            Call::Search(ref filter, limit) => {
                 let rooms = rooms.filter(|it| filter.admits(key_of(it), it.phase().is_over()));
                 unread.extend(rooms.map(key_of));
                 unread.sort_unstable();
-                (Question::Search(needs, filter.clone()), limit)
+                (Question::Search(filter.clone()), limit)
             }
             _ => return None,
         };
@@ -92,7 +91,7 @@ impl Question {
     fn needs_names(&self) -> bool {
         match self {
             Question::List(search) => !search.is_empty(),
-            Question::Search(_, it) => {
+            Question::Search(it) => {
                 [&it.player, &it.label, &it.anywhere].iter().any(|text| !text.is_empty())
             }
         }
@@ -104,7 +103,7 @@ impl Question {
             Question::List(search) => {
                 names.any(|name| search.is_in_folded(name)) || search.is_in_id(key.id)
             }
-            Question::Search(_, filter) => {
+            Question::Search(filter) => {
                 filter.fits(*key, names.next().unwrap_or_default(), names, Cow::Borrowed)
             }
         }
@@ -156,10 +155,10 @@ impl Scan {
     }
 
     fn reply(&self, host: &mut Host) -> Reply {
-        if let Question::Search(needs, _) = self.question {
+        if let Question::Search(_) = self.question {
             let mut found = Findings::default();
             self.hits.iter().for_each(|&key| found.add(key, Version::OnReplicas, self.limit));
-            return Reply::Found(needs, found, self.listing.clone());
+            return Reply::Found(found, self.listing.clone());
         }
         let mut listing = self.listing.clone();
         listing.groups_led.retain(|&id| host.replicas.leader(id).is_some());

@@ -5,10 +5,9 @@
 
 use crate::api::call::{Call, CallId, Refusal, Reply};
 use crate::cell::decisions::Verdict;
-use crate::host::sealing::unfinished_upgrade;
+
 use crate::host::state::Host;
 use crate::raft::members::REPLICAS;
-use ironfield_protocol::format::Format;
 use ironfield_protocol::{GroupId, NodeId};
 
 impl Host {
@@ -17,10 +16,8 @@ impl Host {
             Call::GiveUp { host, given_up: true } => self.decide(host, Verdict::GivenUp, as_of),
             Call::GiveUp { host, given_up: false } => self.decide(host, Verdict::InService, as_of),
             Call::AcceptLoss(host) => self.decide(host, Verdict::Lost, as_of),
-            Call::Decommission(..) | Call::Remove { .. } if self.format() == Format::FIRST => {
-                Err(unfinished_upgrade())
-            }
-            Call::Decommission(_, host) => self.decommission(host, as_of),
+
+            Call::Decommission(host) => self.decommission(host, as_of),
             Call::Remove { host, was_lost, .. } => self.remove(host, was_lost, as_of.unwrap_or(0)),
             Call::AcceptDamage(group) => return self.accept_damage(id, group, as_of),
             Call::AcceptUntraced => match self.cx.cell.register.untraced.accept(as_of) {
@@ -51,10 +48,7 @@ impl Host {
         if verdict == Verdict::Lost && (!cell.is_silent(now, host) || cell.is_deaf(now, host)) {
             return Err(Refusal::Invalid(format!("host {host} is not lost: it is running")));
         }
-        let is_a_new_loss = verdict == Verdict::Lost && !cell.is_lost(host);
-        if is_a_new_loss && !self.cx.formats.may_reach(Format(2), cell, host) {
-            return Err(unfinished_upgrade());
-        }
+
         if verdict == Verdict::InService && cell.register.departures.is_removed(host) {
             return Err(Refusal::Invalid(format!(
                 "host {host} has been removed, and can return only on an empty disk"

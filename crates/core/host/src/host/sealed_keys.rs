@@ -6,7 +6,6 @@ use crate::group::idempotency::TiedKey;
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::wire::PeerMessage;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::{Digest, GroupId, NodeId};
 
 /// That makes an entry about as large as a `Preload`.
@@ -24,32 +23,27 @@ impl Host {
     pub(super) fn offer_sealed_keys(&mut self) {
         let cell = &self.cx.cell;
         if let Some((_, keys)) = self.sealed_keys()
-            && let Some(needs) = Needs::met_by(self.format())
             && let Some(id) = cell.register.key_group_id().filter(|&id| !cell.is_sealed(id))
             && let Some((_, leader)) = cell.announcement(self.cx.now, id)
         {
             let keys = keys.to_vec();
             match leader == cell.me {
-                true => self.on_sealed_keys(leader, needs, keys),
-                false => self.cx.out.peer(leader, &PeerMessage::SealedKeys(needs, keys)),
+                true => self.on_sealed_keys(leader, keys),
+                false => self.cx.out.peer(leader, &PeerMessage::SealedKeys(keys)),
             }
         }
     }
 
-    pub(super) fn on_sealed_keys(&mut self, from: NodeId, needs: Needs<3>, keys: Vec<TiedKey>) {
+    pub(super) fn on_sealed_keys(&mut self, from: NodeId, keys: Vec<TiedKey>) {
         let Some((id, last)) = self.cx.cell.register.key_group_id().zip(keys.last()) else {
             return;
         };
         let (count, last) = (keys.len(), last.key);
         self.replicas.wake(id);
-        if self
-            .replicas
-            .leading(id, &mut self.cx)
-            .is_some_and(|mut it| it.inherit_keys(needs, keys))
-        {
+        if self.replicas.leading(id, &mut self.cx).is_some_and(|mut it| it.inherit_keys(keys)) {
             match from == self.cx.me() {
                 true => self.on_keys_inherited(count, last),
-                false => self.cx.out.peer(from, &PeerMessage::KeysInherited(needs, count, last)),
+                false => self.cx.out.peer(from, &PeerMessage::KeysInherited(count, last)),
             }
         }
     }

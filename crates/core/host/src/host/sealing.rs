@@ -12,7 +12,6 @@ use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::ids::EdgeId;
 use crate::wire::PeerMessage;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::{FeedCloseReason, ToEdge, ToHost};
 use ironfield_protocol::{GroupId, MatchId, TurnNumber};
 
@@ -26,9 +25,7 @@ impl Host {
         if as_of.is_some_and(|as_of| as_of < term) {
             return Err(Refusal::NoEffect(format!("group {id} has gone on since")));
         }
-        if Needs::<2>::met_by(self.format()).is_none() {
-            return Err(unfinished_upgrade());
-        }
+
         cov_mark::hit!(group_sealed);
         self.cx.cell.register.sealed.insert(id);
         Ok(())
@@ -230,11 +227,4 @@ impl Host {
             }
         }
     }
-}
-
-/// Builds of format 1 know no seal, and would go on after a loss.
-pub(super) fn unfinished_upgrade() -> Refusal {
-    Refusal::Invalid(
-        "the cell still uses format 1; upgrade its other nodes, and accept the loss of any host that is gone".into(),
-    )
 }

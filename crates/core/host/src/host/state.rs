@@ -61,8 +61,7 @@ pub struct Founding {
     pub(super) unanimous_since: Option<Time>,
     /// The batch that holds this host's proposal of a key group, if it made one in this run.
     pub(super) proposed_in: BatchNumber,
-    /// The key group with which this run has proposed to found a new cell on an `init`.
-    pub(super) of_init: Option<GroupId>,
+
     /// The founding that each host has named while this one was blank, and when it last did.
     pub(super) shown: BTreeMap<NodeId, (Option<FoundingId>, Time)>,
 }

@@ -5,7 +5,6 @@ use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::timeline::data::{Standstill, Timeline};
 use crate::wire::TimelineMessage;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::{GroupId, MatchId, NodeId};
 use std::time::Duration;
 
@@ -74,7 +73,7 @@ impl Host {
     }
 
     /// Any replica answers, since a timeline is wanted most when its match has no leader.
-    pub(super) fn copy_timeline(&self, needs: Needs<2>, id: MatchId) -> Result<Reply, Refusal> {
+    pub(super) fn copy_timeline(&self, id: MatchId) -> Result<Reply, Refusal> {
         let replica = self.replicas.get(id.group());
         let hosted = match replica.and_then(Replica::state).map(|state| state.find(id)) {
             Some(Err(Refusal::Archived)) => return Err(Refusal::Archived),
@@ -87,6 +86,6 @@ impl Host {
             since.map(|since| self.cx.unix_ms_at(since))
         });
         let (is_well, standing_since_ms) = (standing == Some(None), standing.flatten());
-        Ok(Reply::Timeline(needs, Box::new(TimelineCopy { timeline, standing_since_ms, is_well })))
+        Ok(Reply::Timeline(Box::new(TimelineCopy { timeline, standing_since_ms, is_well })))
     }
 }

@@ -5,7 +5,6 @@
 use crate::context::Context;
 use crate::feeds::Feed;
 use crate::interface::InArchive;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::{FeedCloseReason, SEALED_TERM, ToEdge};
 use ironfield_protocol::{MatchId, Time};
 use std::collections::BTreeMap;
@@ -23,12 +22,12 @@ impl UnknownMatches {
     pub fn refuse(&mut self, Feed { edge, id: feed }: Feed, room: MatchId, cx: &mut Context) {
         self.0.retain(|_, &mut (_, at)| cx.now - at < ARCHIVE_ANSWER_KEPT_FOR);
         let in_archive = self.0.get(&room).map_or(InArchive::Unknown, |it| it.0);
-        let answer = match (in_archive, Needs::met_by(cx.out.edge_format(edge))) {
-            (InArchive::Unknown, _) => {
+        let answer = match in_archive {
+            InArchive::Unknown => {
                 cx.ask_archive(room, SEALED_TERM);
                 ToEdge::Closed { feed, why: FeedCloseReason::NotLeader { hint: None } }
             }
-            (InArchive::No, Some(needs)) => ToEdge::CutOff { needs, feed, turns: 0 },
+            InArchive::No => ToEdge::CutOff { feed, turns: 0 },
             _ => ToEdge::Closed { feed, why: FeedCloseReason::NoSuchMatch },
         };
         cx.out.edge(edge, &answer);

@@ -13,7 +13,6 @@ use crate::storage::refusals::Request;
 use ironfield_core_room::{Order, Room};
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::upstream::{FeedCloseReason, GROUP_HEARTBEAT_INTERVAL, ToEdge, ToHost};
 use std::time::Duration;
 
@@ -29,10 +28,10 @@ const RESERVATION: Duration = Duration::from_secs(5);
 fn repeated_answer(room: &Room, call: &Call) -> Option<Operation> {
     let Call::Officiate(id, ref order) = *call else { return None };
     match *order {
-        Order::Announce { needs, key, ref announcement, .. } => {
+        Order::Announce { key, ref announcement, .. } => {
             // Whether a held match has ended is in doubt.
             let is_copy = !room.is_ended() && room.is_last_assignment(key, announcement);
-            is_copy.then_some(Operation::Announced(needs, id, key, order.seat()))
+            is_copy.then_some(Operation::Announced(id, key, order.seat()))
         }
         _ => room.is_last_reissue(order).then_some(Operation::Status(id)),
     }
@@ -75,11 +74,11 @@ impl Leading<'_> {
     }
 
     /// Whether the group has saved these keys of a sealed one. If not, they are proposed.
-    pub fn inherit_keys(&mut self, needs: Needs<3>, keys: Vec<TiedKey>) -> bool {
+    pub fn inherit_keys(&mut self, keys: Vec<TiedKey>) -> bool {
         let has_them = self.state.has_keys(&keys);
         // Otherwise the last entry may be this very batch.
         if !has_them && self.consensus.committed() == self.consensus.log().last().index {
-            self.consensus.propose(&Command::InheritKeys(needs, keys), self.cx);
+            self.consensus.propose(&Command::InheritKeys(keys), self.cx);
         }
         has_them
     }
@@ -100,18 +99,13 @@ impl Leading<'_> {
         {
             match (&hosted.held, &hosted.cut_off) {
                 (Some(_), _) => {
-                    repeated =
-                        Some(repeated_answer(&hosted.room, call).ok_or_else(|| self.held())?);
+                    repeated = Some(repeated_answer(&hosted.room, call).ok_or(Refusal::Held)?);
                 }
                 (_, Some(_)) => return Err(Refusal::NoEffect("the match was cut off".into())),
                 _ => {}
             }
         }
-        if let Call::FindKey(asking) | Call::ClaimAtHome { asking, .. } = call
-            && asking.region.is_some()
-        {
-            self.cx.require_format(Format(2), "a create cannot name a `region`")?;
-        }
+
         let (command, operation) = match *call {
             _ if let Some(operation) = repeated => (None, operation),
             Call::Inspect(id) | Call::Recording(id) | Call::End(id) | Call::Officiate(id, _)
@@ -135,22 +129,12 @@ impl Leading<'_> {
                 (Some(Command::ClaimAtHome { asking, candidate, asked }), Operation::Key)
             }
             Call::FindKey(ref asking) => (Some(Command::FindKey(asking.clone())), Operation::Key),
-            Call::Clear(needs, ref asking, ref cells) => {
-                (Some(Command::Clear(needs, asking.clone(), cells.clone())), Operation::Key)
+            Call::Clear(ref asking, ref cells) => {
+                (Some(Command::Clear(asking.clone(), cells.clone())), Operation::Key)
             }
             Call::Create { id, ref spec, ref label, recorded, ref registration } => {
                 spec.check().map_err(|why| Refusal::Invalid(why.to_string()))?;
-                let seats = spec.seats;
-                self.cx.require_format(
-                    spec.oldest_format(),
-                    format_args!("`seats` is {seats}, but must be from 2 to 8"),
-                )?;
-                if !registration.open_seats().is_empty() {
-                    self.cx.require_format(Format(2), "`players` cannot leave a seat open")?;
-                }
-                if registration.parent.is_some() {
-                    self.cx.require_saves()?;
-                }
+
                 if label.len() > LABEL_BYTES_MAX {
                     return Err(Refusal::Invalid(format!(
                         "`label` is over {LABEL_BYTES_MAX} bytes"
@@ -168,14 +152,13 @@ impl Leading<'_> {
                 (Some(create), Operation::Status(id))
             }
             Call::Officiate(id, ref order) => match (self.officiate(id, order), order) {
-                (Ok(()), &Order::Announce { needs, key, .. }) => {
-                    (None, Operation::Announced(needs, id, key, order.seat()))
+                (Ok(()), &Order::Announce { key, .. }) => {
+                    (None, Operation::Announced(id, key, order.seat()))
                 }
                 (Ok(()), _) => (None, Operation::Ordered(id)),
                 (Err(refusal), _) => (None, Operation::Refuse(refusal)),
             },
             Call::Preload { id, ref turns, last } => {
-                self.require_format_of_turns(turns)?;
                 (Some(Command::Preload { id, turns, last }), Operation::Status(id))
             }
             Call::End(id) => {
@@ -187,7 +170,7 @@ impl Leading<'_> {
             }
             Call::Inspect(id) => (None, Operation::Status(id)),
             Call::Recording(id) => (None, Operation::Recording { id, must_be_over: true }),
-            Call::Save(_, id, ref call) => self.on_save_call(id, call)?,
+            Call::Save(id, ref call) => self.on_save_call(id, call)?,
             _ => return Err(Refusal::Invalid("that call is not for a group".into())),
         };
         let waiter =
@@ -207,8 +190,7 @@ impl Leading<'_> {
     /// What must be saved before anyone hears that a lost match is cut off. A retry of its creation would
     /// otherwise give it other turns.
     fn give_up_lost(&self, id: MatchId) -> Option<Command<'static>> {
-        let needs = Needs::met_by(self.cx.formats.in_use)?;
-        (!self.state.has_given_up(id)).then_some(Command::GiveUpLost(needs, id))
+        (!self.state.has_given_up(id)).then_some(Command::GiveUpLost(id))
     }
 
     /// Tells an edge that there is no such match, or that none of its turns was kept, once this replica
@@ -222,9 +204,9 @@ impl Leading<'_> {
         if is_lost && !self.is_known_to_be_unarchived(id) {
             return close(feed, FeedCloseReason::NotLeader { hint: None }, self.cx);
         }
-        let answer = match Needs::met_by(self.cx.out.edge_format(feed.edge)).filter(|_| is_lost) {
-            Some(needs) => ToEdge::CutOff { needs, feed: feed.id, turns: 0 },
-            None => ToEdge::Closed { feed: feed.id, why: FeedCloseReason::NoSuchMatch },
+        let answer = match is_lost {
+            true => ToEdge::CutOff { feed: feed.id, turns: 0 },
+            false => ToEdge::Closed { feed: feed.id, why: FeedCloseReason::NoSuchMatch },
         };
         let asker = Asker::Edge(feed, Box::new(answer));
         let waiter = Waiter { asker, until: self.cx.now + CALL_TIMEOUT };
@@ -358,16 +340,16 @@ impl Leading<'_> {
 
     /// The answer to `operation`, or `None` if the match has yet to end.
     fn reply_to(&self, operation: &Operation) -> Result<Option<Reply>, Refusal> {
-        let find = |id| match Needs::met_by(self.cx.formats.in_use) {
-            Some(needs) if self.state.cannot_deny(id) => Err(Refusal::MayBeLost(needs)),
-            _ => self.state.find(id).map(|(_, hosted)| hosted),
+        let find = |id| match self.state.cannot_deny(id) {
+            true => Err(Refusal::MayBeLost),
+            false => self.state.find(id).map(|(_, hosted)| hosted),
         };
         let status = |hosted| Reply::Status(Box::new(self.status(hosted)));
         Ok(Some(match *operation {
             Operation::Status(id) => match find(id)? {
                 // Whether it has ended is in doubt.
                 hosted if hosted.held.is_some() && hosted.room.is_ended() => {
-                    return Err(self.held());
+                    return Err(Refusal::Held);
                 }
                 hosted => status(hosted),
             },
@@ -383,17 +365,17 @@ impl Leading<'_> {
                 hosted if hosted.is_over() || !must_be_over && hosted.held.is_none() => {
                     Reply::Recording(self.state.turns(hosted).recording(self.status(hosted)))
                 }
-                hosted if hosted.held.is_some() => return Err(self.held()),
+                hosted if hosted.held.is_some() => return Err(Refusal::Held),
                 _ => return Err(Refusal::NotEnded),
             },
             Operation::Ordered(id) => match find(id)? {
                 hosted if hosted.room.has_pending_order() => return Ok(None),
                 hosted => status(hosted),
             },
-            Operation::Announced(needs, id, key, seat) => {
+            Operation::Announced(id, key, seat) => {
                 let hosted = find(id)?;
                 let turn = hosted.room.announced_turn(key, seat)?;
-                Reply::Announced(needs, turn, Box::new(self.status(hosted)))
+                Reply::Announced(turn, Box::new(self.status(hosted)))
             }
             Operation::Done => Reply::Done,
             Operation::Refuse(ref refusal) => return Err(refusal.clone()),

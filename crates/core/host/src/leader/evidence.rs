@@ -5,7 +5,6 @@ use crate::leader::state::Leading;
 use bytes::Bytes;
 use ironfield_core_room::{Evidence, EvidenceId};
 use ironfield_protocol::MatchId;
-use ironfield_protocol::format::Needs;
 
 impl Leading<'_> {
     pub(super) fn archive_evidence(
@@ -27,11 +26,8 @@ impl Leading<'_> {
     }
 
     pub fn on_evidence_archived(&mut self, task: EvidenceTask, is_safe: bool) {
-        let needs = Needs::met_by(self.cx.formats.in_use);
-        if let Some(needs) = needs.filter(|_| task.term == self.leader.term) {
-            self.tell_sequencer(task.room, |it, now| {
-                it.evidence_archived(now, needs, task.id, is_safe)
-            });
+        if task.term == self.leader.term {
+            self.tell_sequencer(task.room, |it, now| it.evidence_archived(now, task.id, is_safe));
         }
     }
 }

@@ -6,7 +6,6 @@ use crate::ids::EdgeId;
 use crate::leader::state::{Leading, Led};
 use crate::leader::subscribers::Holder;
 use ironfield_protocol::client::Action;
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, FeedId, ToEdge, ToHost, Urgency};
 use ironfield_protocol::{MatchId, Seat, TurnNumber};
 use std::time::Duration;
@@ -31,10 +30,7 @@ impl Leading<'_> {
             self.give_up_undone_loading(slot, room);
         }
         let due_in = self.leader.due_in(self.cx.now, slot, hosted);
-        // An older edge makes no claims, so a held room's players must find another.
-        let (format, feeds_max) = (self.cx.out.edge_format(edge), feeds_max(hosted.room.spec()));
-        let can_serve = (hosted.held.is_none() || format > Format::FIRST)
-            && format >= hosted.room.oldest_format();
+        let feeds_max = feeds_max(hosted.room.spec());
         self.leader.serial += 1;
         let name = self.leader.serial;
         if urgency == Urgency::Player
@@ -42,9 +38,8 @@ impl Leading<'_> {
         {
             led.subscribers.make_room_for_a_player(feeds_max, self.cx);
         }
-        let has_place = |led: &&mut Led| {
-            can_serve && led.sequencer.is_some() && led.subscribers.feeds.len() < feeds_max
-        };
+        let has_place =
+            |led: &&mut Led| led.sequencer.is_some() && led.subscribers.feeds.len() < feeds_max;
         let Some(led) = self.leader.led(slot).filter(has_place) else {
             return self
                 .cx
@@ -91,10 +86,10 @@ impl Leading<'_> {
             {
                 sequencer.report_parts(now, seat, turn, hash, parts);
             }
-            ToHost::Sample { needs, seat, sample, wants_pings, .. } => {
+            ToHost::Sample { seat, sample, wants_pings, .. } => {
                 self.on_sample(feed, slot, seat, sample);
                 if wants_pings {
-                    self.owe_pings(needs, feed, slot, seat);
+                    self.owe_pings(feed, slot, seat);
                 }
                 return;
             }
@@ -122,12 +117,12 @@ impl Leading<'_> {
             ToHost::OtherHistory { seat, .. } if subscribers.holder(seat) == Some(feed) => {
                 self.on_other_history(slot, seat);
             }
-            ToHost::DatedLeave { needs, seat, played, .. } => {
+            ToHost::DatedLeave { seat, played, .. } => {
                 let holder = subscribers.places[seat].holder;
                 if let Some(Holder { conn, .. }) = holder.filter(|holder| holder.feed == feed)
                     && !sequencer.leave_after(now, seat, played)
                 {
-                    let refusal = ToEdge::LeaveRefused { needs, feed: id, seat, conn };
+                    let refusal = ToEdge::LeaveRefused { feed: id, seat, conn };
                     self.tell_once_confirmed(feed, slot, refusal);
                 }
             }
@@ -139,14 +134,9 @@ impl Leading<'_> {
             }
             ToHost::Forward { seat, action, .. } => return sequencer.act_by_standby(seat, action),
             ToHost::Attach { seat, conn, login: Some(login), .. }
-                if sequencer.is_superseded(seat, login)
-                    && let Some(needs) = Needs::met_by(self.cx.out.edge_format(edge)) =>
+                if sequencer.is_superseded(seat, login) =>
             {
-                self.tell_once_confirmed(
-                    feed,
-                    slot,
-                    ToEdge::Superseded { needs, feed: id, seat, conn },
-                );
+                self.tell_once_confirmed(feed, slot, ToEdge::Superseded { feed: id, seat, conn });
             }
             ToHost::Attach { seat, conn, epoch, next_turn, link, generation, login, .. }
                 if seat.0 < hosted.room.spec().seats
@@ -187,15 +177,13 @@ impl Leading<'_> {
             ToHost::FindSnapshot { before, .. } => {
                 if let Some(&(_, name)) = subscribers.feeds.iter().find(|(other, _)| *other == feed)
                 {
-                    let can_wait = self.cx.out.edge_format(edge) > Format::FIRST;
-                    sequencer.find_snapshot(now, &hosted.room, name, can_wait, before);
+                    sequencer.find_snapshot(now, &hosted.room, name, before);
                 }
             }
             ToHost::Had { turns, .. } => self.leader.hear_edge(hosted, turns),
             ToHost::SlowReader { .. } => {
-                let needs = Needs::met_by(self.cx.formats.in_use);
-                if let Some(needs) = needs.filter(|_| !hosted.has_slow_reader) {
-                    self.consensus.propose(&Command::AwaitSlowReader(needs, hosted.id), self.cx);
+                if !hosted.has_slow_reader {
+                    self.consensus.propose(&Command::AwaitSlowReader(hosted.id), self.cx);
                 }
             }
             ToHost::Confirm { .. } => {

@@ -1,6 +1,5 @@
 //! Takes the claims about each held room to its hearing, and logs them and the verdict.
 
-use crate::api::call::Refusal;
 use crate::group::command::{Command, Slot};
 use crate::group::hold::Place;
 use crate::group::state::Hosted;
@@ -8,7 +7,6 @@ use crate::interface::InArchive;
 use crate::leader::hearing::{Hearing, Verdict};
 use crate::leader::state::{Leader, Leading, Led, Retirement};
 use crate::leader::subscribers::Holder;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{Link, MatchId, PassGeneration, Seat, Time, TurnNumber};
 use std::time::Duration;
@@ -72,10 +70,8 @@ impl Leading<'_> {
         let Some(Hearing { claims, owing_links, .. }) = self.leader.hearing(hosted) else {
             return;
         };
-        // Before format 3 a survey cannot show what a majority has saved, and every last turn is in doubt.
-        if let Some(turns) = next_turn.filter(|&it| it > known_turns && it <= room.turns())
-            && Needs::<3>::met_by(self.cx.formats.in_use).is_some()
-        {
+
+        if let Some(turns) = next_turn.filter(|&it| it > known_turns && it <= room.turns()) {
             let highest =
                 if link.is_some() { &mut claims.linked_turns } else { &mut claims.unlinked_turns };
             *highest = turns.max(*highest);
@@ -121,40 +117,33 @@ impl Leading<'_> {
     /// Records that the seat's player has turns which a hold did not hear of, and has it sent away.
     pub(super) fn on_other_history(&mut self, slot: Slot, seat: Seat) {
         let Some(hosted) = self.state.get(slot) else { return };
-        let Some((known, needs)) = hosted.latecomers().zip(Needs::met_by(self.cx.formats.in_use))
-        else {
+        let Some(known) = hosted.latecomers() else {
             return;
         };
         if !known.contains(seat) {
             tracing::warn!(id = %hosted.id, seat = seat.0, "a seat claims turns that its match has lost");
-            self.consensus.propose(&Command::OtherHistory(needs, hosted.id, seat), self.cx);
+            self.consensus.propose(&Command::OtherHistory(hosted.id, seat), self.cx);
         }
         if let Some(Holder { feed, conn }) =
             self.leader.led(slot).and_then(|led| led.subscribers.places[seat].holder)
-            && let Some(needs) = Needs::met_by(self.cx.out.edge_format(feed.edge))
         {
             self.tell_once_confirmed(
                 feed,
                 slot,
-                ToEdge::OtherHistory { needs, feed: feed.id, seat, conn },
+                ToEdge::OtherHistory { feed: feed.id, seat, conn },
             );
         }
-    }
-
-    /// The answer to a call that a held room cannot take.
-    pub(super) fn held(&self) -> Refusal {
-        Needs::met_by(self.cx.formats.in_use).map_or(Refusal::Unavailable, Refusal::Held)
     }
 
     /// Logs new claims, the time that has passed, and each verdict that is due.
     pub(super) fn tick_hearings(&mut self) {
         let Leading { leader, consensus, state, cx } = self;
-        let Some(needs) = Needs::met_by(cx.formats.in_use) else { return };
+
         leader.hearings.retain(|&id, &mut Hearing { claims, .. }| {
             let Ok((_, hosted)) = state.find(id) else { return false };
-            match hosted.lifted_hold().and(Needs::met_by(cx.formats.in_use)) {
-                Some(needs) if claims.is_anyone_ahead() => {
-                    consensus.propose(&Command::CutOffLate(needs, id, claims), cx).is_none()
+            match hosted.lifted_hold() {
+                Some(_) if claims.is_anyone_ahead() => {
+                    consensus.propose(&Command::CutOffLate(id, claims), cx).is_none()
                 }
                 _ => hosted.held.is_some(),
             }
@@ -164,13 +153,11 @@ impl Leading<'_> {
             let Ok((slot, Hosted { room, held: Some(held), .. })) = state.find(id) else {
                 continue;
             };
-            if hearing.pass_time(cx.now, room, held)
-                && let Some(needs) = Needs::met_by(cx.formats.in_use)
-            {
-                consensus.propose(&Command::Waited(needs, id, hearing.waited), cx);
+            if hearing.pass_time(cx.now, room, held) {
+                consensus.propose(&Command::Waited(id, hearing.waited), cx);
             }
             if hearing.claims != hearing.logged {
-                if consensus.propose(&Command::Heard(needs, id, hearing.claims), cx).is_none() {
+                if consensus.propose(&Command::Heard(id, hearing.claims), cx).is_none() {
                     return;
                 }
                 hearing.logged = hearing.claims;
@@ -179,8 +166,8 @@ impl Leading<'_> {
             if let Some(verdict) = verdict.filter(|_| !leader.links_due.contains_key(&id)) {
                 tracing::info!(%id, ?verdict, claims = ?hearing.claims, "a hold ends");
                 let command = match verdict {
-                    Verdict::PlayOn => Command::PlayOn(needs, id),
-                    Verdict::CutOff(reason) => Command::CutOff(needs, id, reason),
+                    Verdict::PlayOn => Command::PlayOn(id),
+                    Verdict::CutOff(reason) => Command::CutOff(id, reason),
                     Verdict::Release => Command::FoundInArchive(id),
                 };
                 hearing.is_decided = consensus.propose(&command, cx).is_some();

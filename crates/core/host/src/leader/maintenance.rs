@@ -80,8 +80,7 @@ impl Leading<'_> {
         let compact = Command::Compact {
             elapsed_s: elapsed.as_secs() as u32,
             unix_s: self.cx.unix_s,
-            tablet_rows_min: Needs::<2>::met_by(self.cx.formats.in_use)
-                .map(|_| self.cx.config.tablet_rows_min),
+            tablet_rows_min: Some(self.cx.config.tablet_rows_min),
         };
         if let Some(index) = self.consensus.propose(&compact, self.cx) {
             maintenance.compaction = index;
@@ -207,8 +206,7 @@ impl Leading<'_> {
     pub(super) fn give_up_undone_loading(&mut self, slot: Slot, id: MatchId) {
         if let Some(Retirement::Loading(at)) = self.leader.led(slot).map(|it| it.retirement)
             && self.cx.now - at >= NEXT_PIECE_WITHIN
-            && let Some(needs) = Needs::met_by(self.cx.formats.in_use)
-            && let Some(released) = self.release(Command::GiveUpLost(needs, id))
+            && let Some(released) = self.release(Command::GiveUpLost(id))
             && let Some(led) = self.leader.led(slot)
         {
             led.retirement = released;

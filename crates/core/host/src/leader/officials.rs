@@ -5,26 +5,15 @@
 //! the connections that use such a pass, which would otherwise go on receiving turns.
 
 use crate::api::call::Refusal;
-use crate::group::command::{self, Command, Slot};
-use crate::group::state::has_announcement;
+use crate::group::command::{self, Command};
+
 use crate::leader::state::{Leading, Led};
-use crate::leader::waiters::close;
+
 use ironfield_core_room::{Order, OrderError};
-use ironfield_protocol::format::Format;
-use ironfield_protocol::turn::Turn;
-use ironfield_protocol::upstream::{FeedCloseReason, ToHost};
-use ironfield_protocol::{MatchId, frame};
+
+use ironfield_protocol::MatchId;
 
 impl Leading<'_> {
-    /// Refuses recorded turns that a replica of format 1 could not read.
-    pub(super) fn require_format_of_turns(&self, framed: &[u8]) -> Result<(), Refusal> {
-        let mut turns = frame::each(framed).flatten().flat_map(Turn::parse);
-        if self.cx.formats.in_use == Format::FIRST && turns.any(|turn| has_announcement(&turn)) {
-            return self.cx.require_format(Format(2), "the replay cannot be resumed");
-        }
-        Ok(())
-    }
-
     /// Carries out an order, and proposes the record that it makes.
     pub(super) fn officiate(&mut self, id: MatchId, order: &Order) -> Result<(), Refusal> {
         let ((slot, _), now) = (self.state.find(id)?, self.cx.now);
@@ -55,19 +44,6 @@ impl Leading<'_> {
         Ok(())
     }
 
-    /// Closes a match's feeds at the edges that are too old to read its turns. Their clients go elsewhere.
-    fn close_older_feeds(&mut self, slot: Slot) {
-        let (Some(hosted), Some(led)) = (self.state.get(slot), self.leader.led(slot)) else {
-            return;
-        };
-        for feed in Vec::from_iter(led.subscribers.feeds()) {
-            if self.cx.out.edge_format(feed.edge) < hosted.room.oldest_format() {
-                self.on_feed(feed.edge, feed.id, slot, ToHost::Close { feed: feed.id });
-                close(feed, FeedCloseReason::Overloaded, self.cx);
-            }
-        }
-    }
-
     /// Tells a match's feeds what follows from the orders that are saved, now that entry `index` is.
     pub(super) fn announce_revocations(&mut self, index: u64) {
         while let Some((_, slot, seat)) = self.leader.orders.pop_front_if(|(at, ..)| *at <= index) {
@@ -79,7 +55,7 @@ impl Leading<'_> {
                     feed.tell_of_version(&hosted.room, self.cx);
                 }
             }
-            self.close_older_feeds(slot);
+
             // A snapshot that the seat backed is withdrawn now, before its substitute can join.
             self.perform_room_effects(slot);
         }

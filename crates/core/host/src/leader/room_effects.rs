@@ -11,7 +11,6 @@ use crate::storage::late_reports_job::LateReportsJob;
 use crate::wire::PeerMessage;
 use ironfield_core_room::{ReportScan, RoomEffect, Sequencer};
 use ironfield_protocol::client::SnapshotHeader;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::{ToEdge, Urgency};
 use ironfield_protocol::{MatchId, Time};
 use std::sync::Arc;
@@ -61,20 +60,15 @@ impl Leading<'_> {
                     }
                 }
                 RoomEffect::StillFinding { requester, before } => {
-                    if let Some(feed) = subscribers.named(requester)
-                        && let Some(needs) = Needs::met_by(self.cx.out.edge_format(feed.edge))
-                    {
-                        self.cx.out.edge(
-                            feed.edge,
-                            &ToEdge::StillFinding { needs, feed: feed.id, before },
-                        );
+                    if let Some(feed) = subscribers.named(requester) {
+                        self.cx
+                            .out
+                            .edge(feed.edge, &ToEdge::StillFinding { feed: feed.id, before });
                     }
                 }
                 RoomEffect::AskParts { seat, turn } => {
-                    if let Some(feed) = subscribers.holder(seat)
-                        && let Some(needs) = Needs::met_by(self.cx.out.edge_format(feed.edge))
-                    {
-                        let request = ToEdge::PartsWanted { needs, feed: feed.id, seat, turn };
+                    if let Some(feed) = subscribers.holder(seat) {
+                        let request = ToEdge::PartsWanted { feed: feed.id, seat, turn };
                         self.cx.out.edge(feed.edge, &request);
                     }
                 }

@@ -7,7 +7,6 @@ use crate::leader::state::Leading;
 use crate::leader::waiters::Operation;
 use ironfield_core_room::OrderError;
 use ironfield_protocol::MatchId;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::StoredSnapshot;
 use std::task::Poll;
 
@@ -18,19 +17,18 @@ impl Leading<'_> {
         id: MatchId,
         call: &SaveCall,
     ) -> Result<(Option<Command<'static>>, Operation), Refusal> {
-        let needs = self.cx.require_saves()?;
         let hosted = self.state.find(id).ok().map(|(_, hosted)| hosted);
         let operation = match *call {
             SaveCall::FinishFork(ref snapshot) => {
-                let command = Command::FinishFork(needs, id, snapshot.clone());
+                let command = Command::FinishFork(id, snapshot.clone());
                 return Ok((Some(command), Operation::Status(id)));
             }
             SaveCall::Recording => Operation::Recording { id, must_be_over: false },
-            _ if hosted.is_some_and(|it| it.held.is_some()) => return Err(self.held()),
+            _ if hosted.is_some_and(|it| it.held.is_some()) => return Err(Refusal::Held),
             _ if hosted.is_none_or(|it| it.is_over()) => Operation::Status(id),
             SaveCall::Suspend => {
                 let mut outcome = Err(OrderError::NotStarted);
-                self.tell_sequencer(id, |it, now| outcome = it.suspend(now, needs));
+                self.tell_sequencer(id, |it, now| outcome = it.suspend(now));
                 outcome.map_or_else(|why| Operation::Refuse(why.into()), |()| Operation::Done)
             }
             SaveCall::ArchiveSnapshot { before } => {
@@ -55,10 +53,9 @@ impl Leading<'_> {
     }
 
     pub fn on_snapshot_archived(&mut self, task: SnapshotTask, is_safe: bool) {
-        let needs = Needs::met_by(self.cx.formats.in_use);
-        if let Some(needs) = needs.filter(|_| task.term == self.leader.term) {
+        if task.term == self.leader.term {
             self.tell_sequencer(task.room, |it, now| {
-                it.snapshot_written(now, needs, task.header, is_safe)
+                it.snapshot_written(now, task.header, is_safe)
             });
         }
     }

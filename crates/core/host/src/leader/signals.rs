@@ -6,7 +6,6 @@
 use crate::context::Context;
 use crate::feeds::Feed;
 use crate::leader::subscribers::{Holder, Subscribers};
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::signal::{SIGNAL_BYTES_MAX, SignalRate};
 use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{Seat, SeatSet, Time};
@@ -86,10 +85,8 @@ impl Signal {
             by_feed.entry((edge, id)).or_default().push((seat, conn));
         }
         for ((edge, feed), to) in by_feed {
-            if let Some(needs) = Needs::met_by(cx.out.edge_format(edge)) {
-                cov_mark::hit!(signal_is_passed_on);
-                cx.out.edge(edge, &ToEdge::Signal { needs, feed, from, to, payload });
-            }
+            cov_mark::hit!(signal_is_passed_on);
+            cx.out.edge(edge, &ToEdge::Signal { feed, from, to, payload });
         }
     }
 }

@@ -10,7 +10,6 @@ use crate::timeline::data::Standstill;
 use crate::timeline::note::{Note, SeatStall, StartSecond, Wait};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{SeatPing, ServerMessage, Stall};
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::line::Sample;
 use ironfield_protocol::smoothness::is_stall;
 use ironfield_protocol::upstream::ToEdge;
@@ -91,10 +90,10 @@ impl Leading<'_> {
     }
 
     /// While turns come, pings wait for them. An answer at once would cost a write, and wake the edge.
-    pub(super) fn owe_pings(&mut self, needs: Needs<2>, feed: Feed, slot: Slot, seat: Seat) {
+    pub(super) fn owe_pings(&mut self, feed: Feed, slot: Slot, seat: Seat) {
         match self.state.get(slot).is_some_and(|it| it.expects_turns() && it.may_go_on()) {
-            true => self.leader.pings_owed.push((needs, feed, slot, seat)),
-            false => self.send_pings(needs, feed, slot, seat),
+            true => self.leader.pings_owed.push((feed, slot, seat)),
+            false => self.send_pings(feed, slot, seat),
         }
         if self.leader.pings_owed.len() >= PINGS_OWED_MAX {
             self.send_owed_pings();
@@ -102,14 +101,14 @@ impl Leading<'_> {
     }
 
     pub(super) fn send_owed_pings(&mut self) {
-        while let Some((needs, feed, slot, seat)) = self.leader.pings_owed.pop() {
+        while let Some((feed, slot, seat)) = self.leader.pings_owed.pop() {
             if self.cx.feeds.find(feed.edge, feed.id).is_some() {
-                self.send_pings(needs, feed, slot, seat);
+                self.send_pings(feed, slot, seat);
             }
         }
     }
 
-    fn send_pings(&mut self, needs: Needs<2>, feed: Feed, slot: Slot, seat: Seat) {
+    fn send_pings(&mut self, feed: Feed, slot: Slot, seat: Seat) {
         let (Some(hosted), Some(led)) = (self.state.get(slot), self.leader.led(slot)) else {
             return;
         };
@@ -121,7 +120,7 @@ impl Leading<'_> {
         let seats = hosted.room.spec().seats;
         let mut pings = Vec::with_capacity(8 + 4 * usize::from(seats));
         frame::put(&mut pings, &ServerMessage::Pings((0..seats).map(Seat).map(ping).collect()));
-        self.cx.out.edge(feed.edge, &ToEdge::Pings { needs, feed: feed.id, seat, pings: &pings });
+        self.cx.out.edge(feed.edge, &ToEdge::Pings { feed: feed.id, seat, pings: &pings });
     }
 
     pub(super) fn on_stall(&mut self, slot: Slot, seat: Seat, stall: Stall, left_late: bool) {

@@ -13,7 +13,7 @@ use crate::raft::consensus::Consensus;
 use crate::schedule::pace::Pace;
 use crate::timeline::note::Note;
 use ironfield_core_room::Sequencer;
-use ironfield_protocol::format::Needs;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{MatchId, NodeId, Seat, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -27,6 +27,8 @@ const TIMEOUT_MIN: Duration = Duration::from_millis(150);
 /// The state that a replica has only while it leads.
 pub struct Leader {
     pub term: u64,
+    /// The format in which its sequencers write.
+    pub(super) format: Format,
     pub inbox: Inbox,
     /// The group's rooms, indexed by slot.
     pub(super) rooms: Vec<Option<Led>>,
@@ -49,7 +51,7 @@ pub struct Leader {
     /// after its successor has served it, so they count only once a later entry is saved too.
     pub(super) unconfirmed_notes: VecDeque<(Option<u64>, MatchId, Note)>,
     /// The players who get pings along with the next saved turns.
-    pub(super) pings_owed: Vec<(Needs<2>, Feed, Slot, Seat)>,
+    pub(super) pings_owed: Vec<(Feed, Slot, Seat)>,
     /// The ids that were given out for matches not yet created, and until when each holds a place.
     pub(super) reserved: BTreeMap<MatchId, Time>,
     pub(super) maintenance: Maintenance,

@@ -5,7 +5,6 @@ use crate::feeds::Feed;
 use crate::group::state::SavedTurn;
 use ironfield_core_room::Room;
 use ironfield_prefetch::{self as prefetch, Depth};
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::signal::SignalRate;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, ToEdge};
 use ironfield_protocol::{PassGeneration, PerSeat, Seat, TurnNumber};
@@ -119,10 +118,8 @@ pub(super) struct Receipt {
 impl Feed {
     /// Tells the edge if an announcement shuts out clients of version 1.
     pub fn tell_of_version(self, room: &Room, cx: &mut Context) {
-        if room.has_announcements()
-            && let Some(needs) = Needs::met_by(cx.out.edge_format(self.edge))
-        {
-            cx.out.edge(self.edge, &ToEdge::NeedsVersion2 { needs, feed: self.id });
+        if room.has_announcements() {
+            cx.out.edge(self.edge, &ToEdge::NeedsVersion2 { feed: self.id });
         }
     }
 

@@ -4,7 +4,6 @@ use crate::api::call::{CallId, Refusal};
 use crate::context::Context;
 use crate::feeds::Feed;
 use crate::leader::signals::WaitingSignals;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::{FeedCloseReason, ToEdge};
 use ironfield_protocol::{MatchId, NodeId, Seat, Time};
 use std::collections::VecDeque;
@@ -96,7 +95,7 @@ pub(super) enum Operation {
     /// The status, once the turn that follows from an official's order is saved.
     Ordered(MatchId),
     /// The turn of the announcement with this key, which may have assigned a seat.
-    Announced(Needs<2>, MatchId, u64, Option<Seat>),
+    Announced(MatchId, u64, Option<Seat>),
     /// Only that the entry is saved.
     Done,
     /// This refusal. It rests on the leader's own state, so only a confirmed leader may give it.

@@ -455,10 +455,15 @@ impl Consensus {
     /// handing over. The role is checked first, since the crate would forward a deposed leader's
     /// turn.
     pub fn propose(&mut self, command: &Command, cx: &Context) -> Option<u64> {
+        self.propose_in(cx.formats.in_use, command, cx)
+    }
+
+    /// The same, in a `format` that is no older than that of any command in the log.
+    pub fn propose_in(&mut self, format: Format, command: &Command, cx: &Context) -> Option<u64> {
         if !self.can_propose() {
             return None;
         }
-        self.node.propose(Vec::new(), cx.formats.in_use.tagged(command)).ok()?;
+        self.node.propose(Vec::new(), format.tagged(command)).ok()?;
         self.last_sent = cx.now;
         Some(self.node.raft.raft_log.last_index())
     }

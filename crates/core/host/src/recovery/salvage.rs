@@ -65,7 +65,7 @@ fn segments_of(
     let (mut state, mut segments) = replay(group, log, end, cx.formats.newest).ok()?;
     state.enter_term(number.term);
     let compact = Command::Compact { elapsed_s: 0, unix_s: 0, tablet_rows_min: None };
-    let last = state.apply(compact, &Default::default(), |_, _| {}).ok()?;
+    let last = state.apply(compact, cx.formats.in_use, &Default::default(), |_, _| {}).ok()?;
     if let Outcome::Compacted(segment) = last {
         segments.push(segment);
     }

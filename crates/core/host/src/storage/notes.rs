@@ -13,7 +13,7 @@ use crate::ids::BatchNumber;
 use crate::recovery::answer::Tombstone;
 use crate::recovery::caveats::Caveats;
 use crate::storage::due_age::DueAge;
-use ironfield_protocol::format::{Needs, OptionalSince};
+use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::{FoundingId, GroupId, Link, MatchId, NodeId, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -68,9 +68,9 @@ pub enum Note {
     /// An age to add to the register, this host's own or a peer's. It is in the summary too.
     Aged(NodeId, Incarnation, Age),
     /// The replica's caveats. It follows each `Base`, and is written again when they change.
-    Caveats(Needs<2>, GroupId, Caveats),
+    Caveats(GroupId, Caveats),
     /// The last turns that players have confirmed to a sealed replica. It follows each `Base`.
-    Witnessed(Needs<3>, GroupId, Witnessed),
+    Witnessed(GroupId, Witnessed),
 }
 
 /// How many turns the players of each room have shown to be committed, and the link of the last.
@@ -217,10 +217,10 @@ impl FoundNotes {
                 notes.host.register.ages.note(host, incarnation, age);
             }
             Note::TookPart(group, incarnation) => _ = notes.took_part.insert(group, incarnation),
-            Note::Caveats(_, group, caveats) => {
+            Note::Caveats(group, caveats) => {
                 notes.caveats.entry(group).or_default().merge(&caveats);
             }
-            Note::Witnessed(_, group, witnessed) => _ = notes.witnessed.insert(group, witnessed),
+            Note::Witnessed(group, witnessed) => _ = notes.witnessed.insert(group, witnessed),
             Note::Tombstone(group, tombstone) => {
                 notes.tombstones.entry(group).or_default().merge(tombstone);
             }

@@ -193,7 +193,7 @@ impl Restored {
                     rest.checkpoints.incomplete.insert(log.checkpoint.at, log.image());
                 }
             }
-            Record::Tablet(_, group, name, bytes) => {
+            Record::Tablet(group, name, bytes) => {
                 self.tablets.entry(group).or_default().entry(name).or_insert(bytes);
             }
             Record::Append(group, hard_state, previous, entries) => {

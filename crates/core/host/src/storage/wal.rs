@@ -24,7 +24,7 @@ use crate::storage::due_age::DueAge;
 use crate::storage::logged_tablets::{Logged, LoggedTablets};
 use crate::storage::notes::{Note, Notes, Stamp, Witnessed};
 use bytes::Bytes;
-use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{Digest, GroupId, NodeId, Time, frame};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
@@ -60,7 +60,7 @@ pub enum Record<'a> {
     /// The host is in doubt. This is in the summary too.
     Doubt(Doubt),
     /// The name and the bytes of a tablet, for that group's later `Base`s.
-    Tablet(Needs<2>, GroupId, Digest, Bytes),
+    Tablet(GroupId, Digest, Bytes),
 }
 
 fn put_record(format: Format, out: &mut Vec<u8>, record: &Record) {
@@ -182,10 +182,8 @@ impl Wal {
     }
 
     fn write_tablet(&mut self, now: Time, group: GroupId, name: Digest, bytes: Bytes) {
-        if let Some(needs) = Needs::met_by(self.format) {
-            self.put(&Record::Tablet(needs, group, name, bytes.clone()));
-            self.tablets.insert(group, name, Logged { bytes, batch: self.issued + 1, at: now });
-        }
+        self.put(&Record::Tablet(group, name, bytes.clone()));
+        self.tablets.insert(group, name, Logged { bytes, batch: self.issued + 1, at: now });
     }
 
     /// Writes all that is left of a log, intact or not, in one batch, so that trimming destroys no
@@ -202,13 +200,12 @@ impl Wal {
         }
         if let Some(&Damage { extent, ref pieces, ref checkpoints }) = damage {
             // Each of these gets a record of its own, so that one flipped bit does not cost them all.
-            if let Some(needs) = Needs::met_by(self.format) {
-                for (&name, bytes) in &checkpoints.tablets {
-                    self.put(&Record::Tablet(needs, group, name, bytes.clone()));
-                }
-                for image in checkpoints.incomplete.values() {
-                    self.put(&Record::Base(group, Box::new(image.clone())));
-                }
+
+            for (&name, bytes) in &checkpoints.tablets {
+                self.put(&Record::Tablet(group, name, bytes.clone()));
+            }
+            for image in checkpoints.incomplete.values() {
+                self.put(&Record::Base(group, Box::new(image.clone())));
             }
             let rest = Damage { extent, pieces: pieces.clone(), ..Damage::default() };
             let batch = self.write(group, &Record::Damaged(group, Cow::Owned(rest)), Some(extent));
@@ -353,22 +350,20 @@ impl Wal {
         self.notes.took_part.insert(group, self.notes.host.incarnation);
     }
 
-    /// Adds to the replica's caveats, unless the cell uses format 1, which has no holds.
+    /// Adds to the replica's caveats.
     pub fn add_caveats(&mut self, group: GroupId, caveats: &Caveats) {
         let before = self.notes.caveats(group);
         let mut merged = before.clone();
         merged.merge(caveats);
-        if merged != before && Needs::<2>::met_by(self.format).is_some() {
+        if merged != before {
             self.notes.caveats.insert(group, merged);
             self.note_caveats(group);
         }
     }
 
     fn note_caveats(&mut self, group: GroupId) {
-        if let Some((format, caveats)) =
-            Needs::met_by(self.format).zip(self.notes.caveats.get(&group))
-        {
-            self.note(Note::Caveats(format, group, caveats.clone()));
+        if let Some(caveats) = self.notes.caveats.get(&group) {
+            self.note(Note::Caveats(group, caveats.clone()));
         }
     }
 
@@ -380,10 +375,8 @@ impl Wal {
     }
 
     fn note_witnessed(&mut self, group: GroupId) {
-        if let Some((format, witnessed)) =
-            Needs::met_by(self.format).zip(self.notes.witnessed.get(&group))
-        {
-            self.note(Note::Witnessed(format, group, witnessed.clone()));
+        if let Some(witnessed) = self.notes.witnessed.get(&group) {
+            self.note(Note::Witnessed(group, witnessed.clone()));
         }
     }
 
@@ -404,7 +397,7 @@ impl Wal {
     }
 
     pub fn set_due_age(&mut self, due_age: DueAge) {
-        if due_age != self.notes.host.due_age && Needs::<4>::met_by(self.format).is_some() {
+        if due_age != self.notes.host.due_age && self.format >= Format(4) {
             self.notes.host.due_age = due_age;
             self.note_host();
         }
@@ -612,7 +605,7 @@ pub fn contents(batch: &[u8]) -> Vec<Stored> {
             Record::Base(group, image) => (group, Some(image.checkpoint.at), at(&image.entries)),
             Record::Append(group, _, _, entries) => (group, None, at(&entries)),
             Record::Damaged(group, damage) => (group, None, damage.pieces.positions().collect()),
-            Record::Tablet(_, group, name, _) => {
+            Record::Tablet(group, name, _) => {
                 let (is_checkpoint, index, term) = Default::default();
                 all.push(Stored { group, is_checkpoint, index, term, tablet: Some(name) });
                 continue;

@@ -13,7 +13,7 @@ use crate::storage::due_age::RecentAges;
 use crate::storage::notes::Notes;
 use crate::storage::wal::Wal;
 use bytes::Bytes;
-use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{Digest, FoundingId, NodeId, Time};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -157,8 +157,7 @@ impl Witness {
         let has_news = wal.is_logged(1)
             && wal.saved_age.1 > 0
             && (wal.saved_age > self.recorded
-                || wal.saved_age == self.recorded && self.is_provisional && !awaits_repair)
-            && Needs::<3>::met_by(wal.format).is_some();
+                || wal.saved_age == self.recorded && self.is_provisional && !awaits_repair);
         self.next_request.take_if(|at| now >= *at && (self.wait.is_some() || has_news))?;
         let history = wal.notes.register().ages.of(host).clone();
         let latest = DiskProgress { owned_up: wal.notes.owned_up(), history, saved: wal.saved_age };

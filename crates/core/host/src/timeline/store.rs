@@ -10,7 +10,6 @@ use super::note::Note;
 use super::recent::RecentMinutes;
 use crate::outbox::Outbox;
 use crate::wire::{PeerMessage, TimelineMessage};
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, VecDeque};
@@ -65,10 +64,8 @@ fn send(
     group: GroupId,
     message: TimelineMessage,
 ) {
-    if let Some(needs) = Needs::met_by(out.format) {
-        let message = PeerMessage::Timelines(needs, group, message);
-        to.into_iter().for_each(|host| out.peer(host, &message));
-    }
+    let message = PeerMessage::Timelines(group, message);
+    to.into_iter().for_each(|host| out.peer(host, &message));
 }
 
 impl GroupTimelines {
@@ -79,9 +76,7 @@ impl GroupTimelines {
         to: impl IntoIterator<Item = NodeId>,
         out: &mut Outbox,
     ) {
-        if let Some(needs) = Needs::met_by(out.format) {
-            send(out, to, id, TimelineMessage::Minutes(needs, self.recent.steps(now).collect()));
-        }
+        send(out, to, id, TimelineMessage::Minutes(self.recent.steps(now).collect()));
     }
 }
 
@@ -176,7 +171,7 @@ impl Timelines {
                     self.fetch_from(host, id);
                 }
             }
-            TimelineMessage::Minutes(_, steps) => {
+            TimelineMessage::Minutes(steps) => {
                 if group.recent.merge(now, &steps) && !leads {
                     group.send_minutes(now, id, [host], out);
                 }

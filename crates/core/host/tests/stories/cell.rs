@@ -302,6 +302,11 @@ impl Cell {
         inspect::DiskState::from(restored).has_proposal
     }
 
+    /// The format that a running host uses.
+    pub fn format(&self, host: NodeId) -> Format {
+        self.hosts[&host].format()
+    }
+
     pub fn overview(&mut self, host: NodeId) -> Overview {
         let Ok(Reply::Overview(overview)) = self.call(host, Call::Overview) else { panic!() };
         overview

@@ -3,11 +3,6 @@
 use crate::cell::{Cell, Disk, create_call};
 use ironfield_core_host::{Call, Health, Input, Member, Obstacle, Refusal, RemovalCase, Reply};
 use ironfield_protocol::NodeId;
-use ironfield_protocol::format::{Format, Needs};
-
-pub fn format() -> Needs<2> {
-    Needs::met_by(Format::NEWEST).unwrap()
-}
 
 fn settled(hosts: u32) -> Cell {
     let mut cell = Cell::new(hosts);
@@ -39,7 +34,7 @@ fn remove_given(
     let cores = answers.iter().map(|(id, core)| (*id, core)).collect();
     let case = RemovalCase { host, asked: asked.to_vec(), cores, restarted };
     case.obstacle().map_or(Ok(()), Err)?;
-    cell.call(asked[0], case.call(format())).unwrap();
+    cell.call(asked[0], case.call()).unwrap();
     cell.run_ms(100);
     Ok(())
 }
@@ -65,7 +60,7 @@ fn blank_disks_under_removed_ids_are_in_service_and_have_lost_nothing_until_they
     }
     for (gone, host) in extra.into_iter().enumerate() {
         let running = hosts_but(&cell, &extra[..gone]);
-        cell.call(NodeId(1), Call::Decommission(format(), host)).unwrap();
+        cell.call(NodeId(1), Call::Decommission(host)).unwrap();
         assert!(matches!(remove(&mut cell, host, &running), Err(Obstacle::Groups(_))));
         cell.run_ms(8000);
         remove(&mut cell, host, &running).unwrap();
@@ -133,7 +128,7 @@ fn a_group_that_lost_turns_with_two_removed_hosts_does_not_go_on_beside_their_su
     }
     // The key group may still name them, which is beside the point here.
     for host in [a, b] {
-        let removal = Call::Remove { format: format(), host, was_lost: true };
+        let removal = Call::Remove { host, was_lost: true };
         cell.call(staying[0], Call::AsOf(1, Box::new(removal))).unwrap();
     }
     cell.run_ms(1000);
@@ -148,15 +143,15 @@ fn a_group_that_lost_turns_with_two_removed_hosts_does_not_go_on_beside_their_su
 #[test]
 fn taking_a_host_back_calls_its_decommissioning_off_and_a_late_removal_is_refused() {
     let (mut cell, first, host) = (settled(4), NodeId(1), NodeId(4));
-    cell.call(first, Call::Decommission(format(), host)).unwrap();
-    assert!(cell.call(first, Call::Decommission(format(), NodeId(3))).is_err(), "two would stay");
+    cell.call(first, Call::Decommission(host)).unwrap();
+    assert!(cell.call(first, Call::Decommission(NodeId(3))).is_err(), "two would stay");
     assert_eq!(cell.overview(NodeId(2)).departures.requested, [host]);
     for given_up in [false, true] {
         cell.call(NodeId(2), Call::GiveUp { host, given_up }).unwrap();
     }
     cell.run_ms(2000);
     assert_eq!(cell.overview(first).departures.requested, []);
-    let removal = Call::Remove { format: format(), host, was_lost: false };
+    let removal = Call::Remove { host, was_lost: false };
     assert!(cell.call(first, Call::AsOf(1, Box::new(removal))).is_err());
 }
 
@@ -165,7 +160,7 @@ fn a_removal_waits_until_enough_hosts_can_record_it_and_then_outlasts_a_wipe() {
     for are_taken_for_lost in [false, true] {
         let (mut cell, first, host) = (settled(5), NodeId(1), NodeId(4));
         let down = hosts_but(&cell, &[first, host]);
-        cell.call(first, Call::Decommission(format(), host)).unwrap();
+        cell.call(first, Call::Decommission(host)).unwrap();
         cell.run_ms(8000);
         down.iter().for_each(|&it| cell.stop(it));
         cell.run_ms(1000);
@@ -236,7 +231,7 @@ fn a_host_that_a_cut_off_one_last_saw_empty_is_not_removed_with_a_groups_last_lo
 #[test]
 fn a_host_that_has_been_removed_cannot_be_taken_back() {
     let (mut cell, first, host) = (settled(4), NodeId(1), NodeId(4));
-    cell.call(first, Call::Decommission(format(), host)).unwrap();
+    cell.call(first, Call::Decommission(host)).unwrap();
     cell.run_ms(8000);
     let all = hosts_but(&cell, &[]);
     remove(&mut cell, host, &all).unwrap();
@@ -256,7 +251,7 @@ fn a_cell_whose_founding_a_power_cut_undid_needs_no_init_after_two_hosts_are_rep
     hosts.iter().for_each(|&host| cell.start(host));
     cell.run_ms(1000);
     for gone in 0..2 {
-        cell.call(hosts[4], Call::Decommission(format(), hosts[gone])).unwrap();
+        cell.call(hosts[4], Call::Decommission(hosts[gone])).unwrap();
         cell.run_ms(1000);
         let running = Vec::from_iter(hosts[gone..].iter().copied().rev());
         remove(&mut cell, hosts[gone], &running).unwrap();
@@ -274,8 +269,8 @@ fn no_host_is_removed_while_it_may_be_given_a_new_group() {
     let idle = *hosts.iter().find(|&&it| cell.overview(it).groups.is_empty()).unwrap();
     let others = hosts_but(&cell, &[idle]);
     cell.cut_off.extend(hosts);
-    cell.call(others[0], Call::Decommission(format(), idle)).unwrap();
-    cell.call(others[1], Call::Decommission(format(), others[2])).unwrap();
+    cell.call(others[0], Call::Decommission(idle)).unwrap();
+    cell.call(others[1], Call::Decommission(others[2])).unwrap();
     cell.cut_off.clear();
     cell.run_ms(8000);
     let asked = [&others[..], &[idle]].concat();
@@ -293,7 +288,7 @@ fn a_host_that_has_proposed_the_key_group_is_not_removed() {
     cell.loses_notices = true;
     hosts.iter().for_each(|&host| cell.start(host));
     cell.run_ms(1000);
-    hosts.iter().for_each(|&it| _ = cell.call(it, Call::Decommission(format(), founder)).unwrap());
+    hosts.iter().for_each(|&it| _ = cell.call(it, Call::Decommission(founder)).unwrap());
     cell.run_ms(2000);
     assert!(cell.has_proposal(founder) && cell.overview(founder).groups.is_empty());
     assert_eq!(remove(&mut cell, founder, &hosts), Err(Obstacle::Groups(1)));

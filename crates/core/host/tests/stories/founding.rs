@@ -3,7 +3,6 @@
 
 use crate::cell::{Cell, Disk, create_call};
 use ironfield_core_host::{Call, Refusal, Reply};
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{CellId, Digest, FoundingId, GroupId, MatchId, MatchSpec, NodeId};
 
 /// Ties one fixed key to a match that depends on `serial`, at whichever of these hosts can.
@@ -309,8 +308,8 @@ fn a_host_that_died_before_the_founding_does_not_keep_the_cell_in_the_first_form
 fn a_host_that_is_being_decommissioned_founds_the_key_group_on_the_others() {
     let (mut cell, hosts) = (Cell::new(4), [1, 2, 3, 4].map(NodeId));
     cell.run_ms(3000);
-    let (needs, leaving) = (Needs::met_by(Format::NEWEST).unwrap(), hosts[0]);
-    cell.call(hosts[1], Call::Decommission(needs, leaving)).unwrap();
+    let leaving = hosts[0];
+    cell.call(hosts[1], Call::Decommission(leaving)).unwrap();
     cell.run_ms(8000);
     assert!(cell.overview(leaving).groups.is_empty());
 

@@ -4,7 +4,7 @@ use crate::cell::{Cell, Disk, create_call};
 use ironfield_core_host::{Announcement, Call, CallId, Input, Order, Refusal, Reply, Vacancy};
 use ironfield_protocol::api::{MatchStatus, Phase};
 use ironfield_protocol::client::Action;
-use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::registration::{Policy, Registration};
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
@@ -172,10 +172,10 @@ impl Story {
     }
 
     fn assign(&mut self, seat: Seat) -> Result<Reply, Refusal> {
-        let (needs, player) = (Needs::met_by(Format::NEWEST).unwrap(), Some("ann".into()));
+        let player = Some("ann".into());
         let announcement = Announcement::Assignment { seat, player, data: vec![] };
         let vacancy = Some(Vacancy { generation: PassGeneration(0), turns: 0 });
-        let order = Order::Announce { needs, key: 1, announcement, vacancy };
+        let order = Order::Announce { key: 1, announcement, vacancy };
         self.call(Call::Officiate(self.id, order))
     }
 
@@ -332,8 +332,8 @@ fn seats_that_are_ahead_need_no_proof() {
 #[test]
 fn an_edge_that_has_had_more_turns_cuts_the_match_off() {
     let (mut story, end) = Story::restored();
-    let (needs, feed) = (Needs::met_by(Format::NEWEST).unwrap(), story.cell.feed());
-    story.cell.tell(story.leader(), &ToHost::Had { needs, feed, turns: end + 1 });
+    let feed = story.cell.feed();
+    story.cell.tell(story.leader(), &ToHost::Had { feed, turns: end + 1 });
     (0..3).for_each(|seat| story.claim(seat, Some(end)));
     let CutOff { reason, ahead, .. } = story.cut_off_within(1);
     assert_eq!((reason, ahead), (CutOffReason::Ahead, vec![]));
@@ -419,7 +419,7 @@ fn a_held_room_takes_no_order_and_its_timers_stand_still() {
     let mut story = Story::playing();
     let end = story.cut_power();
     for call in [Call::End(story.id), Call::Officiate(story.id, pause())] {
-        assert!(matches!(story.call(call), Err(Refusal::Held(_))));
+        assert!(matches!(story.call(call), Err(Refusal::Held)));
     }
     story.assert_held_for(400);
     story.claim(0, Some(end));
@@ -535,7 +535,7 @@ fn a_lobby_whose_seats_are_all_open_takes_a_player_half_a_minute_after_a_power_c
     story.cut_power();
     story.cell.idle_s(31);
     let answer = story.assign(Seat(0));
-    assert!(!matches!(answer, Err(Refusal::Held(_))), "an empty lobby is still held");
+    assert!(!matches!(answer, Err(Refusal::Held)), "an empty lobby is still held");
     answer.unwrap();
 }
 
@@ -665,7 +665,7 @@ fn a_claim_beyond_the_last_turn_that_an_ending_allows_voids_no_result() {
     }
     story.cut_power_and_lose(HOSTS[1]);
     story.cell.archive_is_down = false;
-    assert!(matches!(story.call(Call::Inspect(story.id)), Err(Refusal::Held(_))));
+    assert!(matches!(story.call(Call::Inspect(story.id)), Err(Refusal::Held)));
     story.claim(1, Some(9999));
     story.assert_goes_on_within(31);
     assert_eq!(story.status().room.phase, Phase::Ended);
@@ -682,8 +682,8 @@ fn a_seat_confirms_a_turn_that_is_in_doubt_only_with_its_link() {
     story.attach(0, Some(next_turn), None);
     story.assert_held_for(60);
     let link = Turn::parse(&story.cell.turns.last().unwrap().1).unwrap().link();
-    let (needs, feed, seat) = (Needs::met_by(Format::NEWEST).unwrap(), story.cell.feed(), Seat(0));
-    story.cell.tell(story.leader(), &ToHost::LateLink { needs, feed, seat, next_turn, link });
+    let (feed, seat) = (story.cell.feed(), Seat(0));
+    story.cell.tell(story.leader(), &ToHost::LateLink { feed, seat, next_turn, link });
     story.assert_plays_within(31);
 }
 
@@ -734,7 +734,7 @@ fn a_seat_that_confirms_a_backup_does_not_revive_a_match_that_the_archive_has() 
 
 #[test]
 fn backups_from_before_an_upgrade_change_no_turn() {
-    let old_cell = Cell::configured(3, |config| config.format_max = Format::FIRST);
+    let old_cell = Cell::configured(3, |config| config.format_max = Format::FLOOR);
     let mut story = Story::unstarted_in(old_cell).started();
     let backups = story.cell.disks.clone();
     story.cell.configure = None;
@@ -746,49 +746,6 @@ fn backups_from_before_an_upgrade_change_no_turn() {
     story.restore(backups);
     story.claim(0, Some(story.seen()));
     assert_eq!(story.cut_off_within(3).reason, CutOffReason::Ahead);
-}
-
-#[test]
-fn a_power_cut_in_format_1_waits_for_no_newer_format_that_a_node_keeps_out_of_reach() {
-    let mut cell = Cell::configured(4, |config| config.format_max = Format::FIRST);
-    let (_, hosts) = cell.play();
-    cell.configure = None;
-    hosts.into_iter().for_each(|host| cell.start(host));
-    let before = cell.turns.len();
-    cell.run_ms(3000);
-    assert!(cell.turns.len() > before + 10);
-}
-
-#[test]
-fn disks_of_format_1_that_may_be_backups_wait_for_a_dead_host_or_for_its_loss() {
-    for (is_restored, does_it_return) in
-        [(true, true), (true, false), (false, true), (false, false)]
-    {
-        let mut cell = Cell::configured(4, |config| config.format_max = Format::FIRST);
-        let (id, hosts) = cell.play();
-        let other = (1..=4).map(NodeId).find(|host| !hosts.contains(host)).unwrap();
-        let backups = cell.disks.clone();
-        cell.run_ms(3000);
-        cell.stop(other);
-        if is_restored {
-            cell.disks = backups;
-        }
-        cell.configure = None;
-        hosts.into_iter().for_each(|host| cell.start(host));
-        let before = cell.turns.len();
-        cell.idle_s(20);
-        let views = cell.overview(hosts[0]).groups;
-        assert!(views.iter().any(|view| view.id == id.group() && view.waiting_for == [other]));
-        match does_it_return {
-            true => cell.start(other),
-            false => drop(cell.call(hosts[0], Call::AcceptLoss(other)).unwrap()),
-        }
-        cell.run_ms(12_000);
-        match is_restored {
-            true => assert!(cell.turns.len() == before && !cell.cut_offs.is_empty()),
-            false => assert!(cell.turns.len() > before + 10),
-        }
-    }
 }
 
 #[test]
@@ -1047,7 +1004,7 @@ fn an_ending_that_only_a_deposed_leader_had_is_no_result() {
     story.cell.idle_s(5);
     assert!(!story.cell.heads.last().unwrap().1 && story.cell.archived.is_empty());
     for call in [Call::Inspect, Call::Recording] {
-        assert!(matches!(story.call(call(story.id)), Err(Refusal::Held(_))));
+        assert!(matches!(story.call(call(story.id)), Err(Refusal::Held)));
     }
     story.claim(0, Some(story.seen()));
     assert!(story.cut_off_within(3).turns <= saved);
@@ -1189,7 +1146,7 @@ fn a_held_room_answers_the_retry_of_a_reissue_that_it_has_saved() {
     story.call(reissue(generation, 1)).unwrap();
     story.cut_power();
     for other in [reissue(generation, 2), reissue(PassGeneration(2), 1)] {
-        assert!(matches!(story.call(other), Err(Refusal::Held(_))));
+        assert!(matches!(story.call(other), Err(Refusal::Held)));
     }
     let answer = story.call(reissue(generation, 1));
     assert!(matches!(&answer, Ok(Reply::Status(status)) if status.held), "{answer:?}");
@@ -1207,10 +1164,10 @@ fn a_held_room_answers_the_retry_of_an_assignment_that_it_has_saved() {
     story.assign(Seat(0)).unwrap();
     story.cut_power();
     for other in [Seat(1), Seat(9)] {
-        assert!(matches!(story.assign(other), Err(Refusal::Held(_))));
+        assert!(matches!(story.assign(other), Err(Refusal::Held)));
     }
     let answer = story.assign(Seat(0));
-    assert!(matches!(&answer, Ok(Reply::Announced(_, 0, status)) if status.held), "{answer:?}");
+    assert!(matches!(&answer, Ok(Reply::Announced(0, status)) if status.held), "{answer:?}");
 }
 
 #[test]
@@ -1266,10 +1223,7 @@ fn a_match_that_was_created_after_the_backups_is_not_denied_once_its_group_is_di
     for _before_and_after_a_reboot_and_a_wipe in 0..2 {
         for host in HOSTS {
             let answer = cell.call(host, Call::Inspect(id));
-            assert!(
-                matches!(answer, Err(Refusal::MayBeLost(_))),
-                "the match is denied: {answer:?}"
-            );
+            assert!(matches!(answer, Err(Refusal::MayBeLost)), "the match is denied: {answer:?}");
             assert_eq!(cell.call(host, Call::Inspect(never_made)), Err(Refusal::NoSuchMatch));
             cell.cut_offs.clear();
             cell.tell(host, &ToHost::CheckGroup { group: id.group() });

@@ -3,7 +3,6 @@
 use crate::cell::Cell;
 use ironfield_core_host::{Call, Input};
 use ironfield_protocol::client::Action;
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::parts::Part;
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{MatchId, NodeId, Seat, StateHash, frame};
@@ -81,8 +80,8 @@ fn an_ended_match_waits_for_a_client_that_is_still_playing_its_buffer() {
     let rooms_led =
         |cell: &mut Cell| hosts.map(|host| cell.stats(host).rooms_led).iter().sum::<u64>();
     // Its edge hangs up, since its socket has stayed full.
-    let needs = Needs::met_by(Format::NEWEST).unwrap();
-    cell.tell(leader, &ToHost::SlowReader { needs, feed: READER });
+
+    cell.tell(leader, &ToHost::SlowReader { feed: READER });
     cell.tell(leader, &ToHost::Close { feed: READER });
     cell.run_ms(4000);
     assert_eq!(cell.stats(leader).rooms_led, 1, "the match is gone");
@@ -118,9 +117,9 @@ fn ended_with_evidence_in_hand() -> (Cell, NodeId) {
     }
     cell.run_ms(1000);
     for (seat, hash) in seats {
-        let (needs, mut parts) = (Needs::met_by(Format::NEWEST).unwrap(), Vec::new());
+        let mut parts = Vec::new();
         frame::put_value(&mut parts, &vec![Part { name: "units".into(), hash }]);
-        cell.tell(leader, &ToHost::Parts { needs, feed, seat, turn: 0, hash, parts: &parts });
+        cell.tell(leader, &ToHost::Parts { feed, seat, turn: 0, hash, parts: &parts });
     }
     cell.call(leader, Call::End(id)).unwrap();
     (cell, leader)

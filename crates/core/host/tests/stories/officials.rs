@@ -3,7 +3,6 @@
 use crate::cell::{Cell, create_call};
 use ironfield_core_host::{Call, CallId, Input, Order, Reply};
 use ironfield_protocol::client::Action;
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{InputSeq, MatchId, NodeId, PassGeneration, Seat};
@@ -245,11 +244,11 @@ fn a_signal_does_not_wait_for_a_turn() {
     )
     .unwrap();
     cell.run_ms(1000);
-    let needs = Needs::met_by(Format::NEWEST).unwrap();
+
     let to = [SEAT].into_iter().collect();
     cov_mark::check_count!(signal_is_passed_on, 5);
     for _ in 0..5 {
-        cell.tell(leader, &ToHost::Signal { needs, feed: FEED, seat: SEAT, to, payload: b"hi" });
+        cell.tell(leader, &ToHost::Signal { feed: FEED, seat: SEAT, to, payload: b"hi" });
         cell.run_ms(30);
     }
     cell.run_ms(40);
@@ -263,9 +262,9 @@ fn a_deposed_leader_passes_on_no_signal_of_a_revoked_pass() {
     cell.call(successor, reissue(room)).unwrap();
     cell.cut_off.insert(deposed);
     cell.wake(deposed, frozen);
-    let needs = Needs::met_by(Format::NEWEST).unwrap();
+
     let to = [SEAT].into_iter().collect();
     cov_mark::check_count!(signal_is_passed_on, 0);
-    cell.tell(deposed, &ToHost::Signal { needs, feed: FEED, seat: SEAT, to, payload: b"hello" });
+    cell.tell(deposed, &ToHost::Signal { feed: FEED, seat: SEAT, to, payload: b"hello" });
     cell.run_ms(1000);
 }

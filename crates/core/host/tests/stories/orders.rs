@@ -5,7 +5,6 @@ use ironfield_core_host::{
     Call, Health, HostView, OrderAnswers, OrderCase, OrderFailure, Overview, Refusal,
 };
 use ironfield_protocol::NodeId;
-use ironfield_protocol::format::{Format, Needs};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// One command, at a node that reaches only the hosts whose `reports` it has.
@@ -30,8 +29,6 @@ impl Command {
             hosts: self.hosts.iter().map(|&it| (it, None)).collect(),
             cores: self.reports.iter().map(|(&host, it)| (host, it)).collect(),
             given_up: Vec::new(),
-            format: Format::NEWEST,
-            speaks: BTreeMap::new(),
         }
     }
 
@@ -61,7 +58,7 @@ impl Command {
 }
 
 fn decommission(host: NodeId) -> Call {
-    Call::Decommission(Needs::met_by(Format::NEWEST).unwrap(), host)
+    Call::Decommission(host)
 }
 
 fn is_in_effect(order: &Call, at: &Overview) -> bool {
@@ -69,7 +66,7 @@ fn is_in_effect(order: &Call, at: &Overview) -> bool {
     match *order {
         Call::GiveUp { host, .. } => view(host).health == Health::GivenUp,
         Call::AcceptLoss(host) => at.versions.iter().any(|it| it.0 == host),
-        Call::Decommission(_, host) => at.departures.requested.contains(&host),
+        Call::Decommission(host) => at.departures.requested.contains(&host),
         _ => unreachable!(),
     }
 }
@@ -170,56 +167,4 @@ fn a_lone_host_accepts_every_loss_but_gains_no_say_by_it() {
     (2..=4).for_each(|host| give(Call::AcceptLoss(NodeId(host))).unwrap());
     let outcome = give(Call::GiveUp { host: NodeId(5), given_up: true });
     assert!(matches!(outcome, Err(OrderFailure::Unheard(_))), "{outcome:?}");
-}
-
-/// A real build of format 1 obeys these orders, so it is not enough that the newer hosts refuse them.
-#[test]
-fn no_host_is_told_to_accept_a_loss_or_damage_while_one_may_be_of_format_1() {
-    let (mut cell, running) = (Cell::new(4), [1, 2, 4].map(NodeId));
-    cell.idle_s(4);
-    cell.stop(NodeId(3));
-    cell.idle_s(1);
-    let check = |command: &Command, speaks: &[u8]| {
-        let speaks = running.into_iter().zip(speaks.iter().copied().map(Format)).collect();
-        OrderCase { format: Format::FIRST, speaks, ..command.case() }.check()
-    };
-    let mut command = Command::new(&mut cell, &running, Call::AcceptLoss(NodeId(3)));
-    assert!(matches!(check(&command, &[1, 1, 2]), Err(OrderFailure::Refused(_))));
-    assert_eq!(check(&command, &[2, 2, 2]), Ok(()));
-    command.reports.remove(&NodeId(4));
-    assert!(matches!(check(&command, &[2, 2]), Err(OrderFailure::Unheard(_))));
-
-    let group = cell.overview(running[0]).groups[0].id;
-    let mut command = Command::new(&mut cell, &running, Call::AcceptDamage(group));
-    assert_eq!(check(&command, &[1, 1, 2]), Ok(()), "old turns of a running group can be given up");
-    command.reports.get_mut(&running[0]).unwrap().groups[0].log_lost = true;
-    assert!(matches!(check(&command, &[1, 1, 2]), Err(OrderFailure::Refused(_))));
-}
-
-#[test]
-fn an_order_that_format_1_bars_is_not_forwarded_to_a_cell_with_a_host_of_format_2() {
-    let (mut cell, hosts) = (Cell::new(3), [1, 2, 3].map(NodeId));
-    let is_barred = |command: &Command, format: u8, speaks: &[u8]| {
-        let speaks = hosts.into_iter().zip(speaks.iter().copied().map(Format)).collect();
-        OrderCase { format: Format(format), speaks, ..command.case() }.bar_to_forwarding().is_some()
-    };
-    let command = Command::new(&mut cell, &hosts[..2], Call::AcceptLoss(hosts[2]));
-    assert!(is_barred(&command, 1, &[1, 2]));
-    assert!(!is_barred(&command, 1, &[2, 2]), "a cell of the last release can accept a loss");
-
-    let group = cell.overview(hosts[0]).groups[0].id;
-    let mut command = Command::new(&mut cell, &hosts, Call::AcceptDamage(group));
-    assert!(!is_barred(&command, 1, &[1, 2, 3]));
-    command.reports.get_mut(&hosts[0]).unwrap().groups[0].log_lost = true;
-    assert!(is_barred(&command, 1, &[1, 2, 3]));
-    assert!(!is_barred(&command, 2, &[2, 2, 2]), "a cell of the last release can seal a group");
-}
-
-#[test]
-fn a_call_with_a_value_of_a_later_format_is_refused() {
-    let mut cell = Cell::configured(3, |config| config.format_max = Format::FIRST);
-    let (id, [leader, ..]) = cell.play();
-    let start = ironfield_core_room::Order::Start(Needs::met_by(Format::NEWEST).unwrap());
-    let answer = cell.call(leader, Call::Officiate(id, start));
-    assert!(matches!(answer, Err(Refusal::NoEffect(why)) if why.ends_with("uses format 2")));
 }

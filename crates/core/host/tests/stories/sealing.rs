@@ -2,10 +2,9 @@
 //! compares every turn and every archived prefix with the first copy, so a split ends any of these stories.
 
 use crate::cell::{Cell, DISBAND_AFTER_MS, Disk, create_call};
-use crate::departures::{format, remove, remove_after_restarts};
+use crate::departures::{remove, remove_after_restarts};
 use ironfield_core_host::{Call, Obstacle, Refusal, Reply};
 use ironfield_protocol::client::Action;
-use ironfield_protocol::format::Format;
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{Digest, Link, MatchId, MatchSpec, NodeId, Seat, frame};
@@ -46,7 +45,7 @@ fn assert_turns_flow(cell: &mut Cell) {
 #[track_caller]
 fn assert_is_not_denied(cell: &mut Cell, host: NodeId, id: MatchId) {
     let refusal = cell.call(host, Call::Inspect(id)).unwrap_err();
-    assert!(matches!(refusal, Refusal::Sealed(_)), "{refusal:?}");
+    assert!(matches!(refusal, Refusal::Sealed), "{refusal:?}");
 }
 
 fn is_stopped(cell: &mut Cell, host: NodeId, id: MatchId) -> bool {
@@ -479,7 +478,7 @@ fn a_host_with_the_last_files_of_a_sealed_match_is_removed_only_once_they_can_be
         let mut cell = Cell::new(4);
         let (id, [_, holder], readable) = seal_beside_unreadable_files(&mut cell, has_the_log);
         let asked = Vec::from_iter(FOUR.into_iter().filter(|&it| it != holder).chain([holder]));
-        cell.call(asked[0], Call::Decommission(format(), holder)).unwrap();
+        cell.call(asked[0], Call::Decommission(holder)).unwrap();
         for _before_and_after_a_restart in 0..2 {
             cell.idle_s(60);
             assert!(remove(&mut cell, holder, &asked).is_err(), "the last files have gone");
@@ -503,7 +502,7 @@ fn files_that_stay_unreadable_go_only_by_an_order_that_comes_after_their_host_wa
         let asked = Vec::from_iter(FOUR.into_iter().filter(|&it| it != holder).chain([holder]));
         let order = |term| Call::AsOf(term, Box::new(Call::AcceptDamage(id.group())));
         assert!(matches!(cell.call(holder, order(0)), Err(Refusal::NoEffect(_))));
-        cell.call(asked[0], Call::Decommission(format(), holder)).unwrap();
+        cell.call(asked[0], Call::Decommission(holder)).unwrap();
         cell.idle_s(30);
         assert!(cell.call(holder, order(2)).is_err(), "a late copy of the seal has counted");
         cell.idle_s(1);
@@ -518,7 +517,7 @@ fn files_that_stay_unreadable_go_only_by_an_order_that_comes_after_their_host_wa
 fn stop_and_forget(cell: &mut Cell, host: NodeId) -> Vec<NodeId> {
     let others = Vec::from_iter(FOUR.into_iter().filter(|&it| it != host));
     cell.stop(host);
-    cell.call(others[0], Call::Decommission(format(), host)).unwrap();
+    cell.call(others[0], Call::Decommission(host)).unwrap();
     cell.idle_s(30);
     for &other in &others {
         cell.restart(other);
@@ -545,14 +544,6 @@ fn a_stopped_host_with_a_seals_last_files_stays_though_the_others_have_restarted
         }
         assert_eq!(remove(&mut cell, holder, &asked), Ok(()));
     }
-}
-
-#[test]
-fn a_stopped_host_with_a_seals_last_log_stays_in_format_2() {
-    let mut cell = Cell::configured(4, |config| config.format_max = Format(2));
-    let (_, [holder, _], _) = seal_beside_unreadable_files(&mut cell, true);
-    let asked = stop_and_forget(&mut cell, holder);
-    assert_eq!(remove(&mut cell, holder, &asked), Err(Obstacle::Forgotten));
 }
 
 #[test]
@@ -1045,21 +1036,5 @@ fn a_lost_hosts_log_replaces_nothing_that_its_group_has_saved_without_it() {
     [a, b, c].into_iter().for_each(|host| cell.start(host));
     assert_turns_flow(&mut cell);
     cell.stop(a);
-    assert_turns_flow(&mut cell);
-}
-
-#[test]
-fn no_loss_is_accepted_while_a_build_of_format_1_could_act_on_it() {
-    let mut cell = Cell::configured(3, |config| config.format_max = Format::FIRST);
-    let (_, [a, b, c]) = cell.play();
-    cell.configure = None;
-    cell.restart(a);
-    cell.stop(c);
-    cell.run_ms(1000);
-    assert!(matches!(cell.call(a, Call::AcceptLoss(c)), Err(Refusal::Invalid(_))));
-
-    // The dead host keeps the cell in format 1 until its loss is accepted.
-    cell.start(b);
-    accept_losses(&mut cell, a, &[c]);
     assert_turns_flow(&mut cell);
 }

@@ -4,19 +4,14 @@ use crate::cell::Cell;
 use ironfield_core_host::timeline::data::Timeline;
 use ironfield_core_host::{Call, Reply};
 use ironfield_protocol::client::{Action, Stall};
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::line::{Endpoint, Sample, Transport};
 use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{CellId, MatchId, NodeId, Seat, StateHash};
 
 const SEAT: Seat = Seat(0);
 
-fn needs() -> Needs<2> {
-    Needs::met_by(Format::NEWEST).unwrap()
-}
-
 fn timeline(cell: &mut Cell, host: NodeId, id: MatchId) -> Timeline {
-    let Ok(Reply::Timeline(_, copy)) = cell.call(host, Call::Timeline(needs(), id)) else {
+    let Ok(Reply::Timeline(copy)) = cell.call(host, Call::Timeline(id)) else {
         panic!("host {host} has no timeline")
     };
     copy.timeline
@@ -83,7 +78,7 @@ fn a_stall_that_is_reported_twice_counts_once() {
     connect(&mut cell, leader, 1);
     for _ in 0..2 {
         let (feed, stall) = (cell.feed(), Stall { turn: 5, wait_ms: 400, ago_ms: 0 });
-        let report = ToHost::Stall { needs: needs(), feed, seat: SEAT, stall, left_late: false };
+        let report = ToHost::Stall { feed, seat: SEAT, stall, left_late: false };
         cell.tell(leader, &report);
         cell.run_ms(30);
     }
@@ -100,8 +95,7 @@ fn a_game_lags_by_its_own_silence_and_not_by_that_of_the_game_before_it() {
     let lag_after_a_sample = |cell: &mut Cell| {
         let endpoint = Endpoint { cell: CellId(0), edge: leader, transport: Transport::Udp };
         let sample = Sample { endpoint, round_trip_ms: 9, lost_per_mille: 0, lag_turns: 0 };
-        let report =
-            ToHost::Sample { needs: needs(), feed, seat: SEAT, sample, wants_pings: false };
+        let report = ToHost::Sample { feed, seat: SEAT, sample, wants_pings: false };
         cell.tell(leader, &report);
         let seat = &timeline(cell, leader, id).seats[0];
         seat.spans.iter().map(|(_, span)| span.lag_max_turns).max().unwrap()
@@ -126,7 +120,7 @@ fn a_rough_minute_outlives_the_restart_of_every_host_in_turn_and_then_expires() 
     let (_, hosts @ [leader, ..]) = cell.play();
     connect(&mut cell, leader, 1);
     let (feed, stall) = (cell.feed(), Stall { turn: 5, wait_ms: 400, ago_ms: 0 });
-    cell.tell(leader, &ToHost::Stall { needs: needs(), feed, seat: SEAT, stall, left_late: false });
+    cell.tell(leader, &ToHost::Stall { feed, seat: SEAT, stall, left_late: false });
     let rough = |cell: &mut Cell| {
         hosts.map(|host| cell.overview(host).group_minutes.iter().map(|it| it.1.rough).sum::<u64>())
     };

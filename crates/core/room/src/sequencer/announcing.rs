@@ -6,7 +6,6 @@ use crate::announcements::{Announcement, HEADER_BYTES, Waiting};
 use crate::officials::{OrderError, Vacancy};
 use crate::record::Note;
 use ironfield_protocol::api::Phase;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::registration::check_player_id;
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{InputSeq, PassGeneration, Seat, SeatSet, Time, TurnNumber};
@@ -70,16 +69,10 @@ impl Sequencer {
         }
     }
 
-    pub(super) fn announce(
-        &mut self,
-        now: Time,
-        needs: Needs<2>,
-        key: u64,
-        announcement: &Announcement,
-    ) {
+    pub(super) fn announce(&mut self, now: Time, key: u64, announcement: &Announcement) {
         let grace = self.spec.start_timeout_s * TurnNumber::from(self.spec.turn_hz);
         let noted = Box::new(announcement.clone());
-        self.record.note(Note::Announced { needs, key, announcement: noted, grace });
+        self.record.note(Note::Announced { key, announcement: noted, grace });
         if let Some(seat) = announcement.seat() {
             self.unseat(now, seat);
             self.uploads.forgive(seat);

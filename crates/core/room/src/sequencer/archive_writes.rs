@@ -6,7 +6,6 @@ use crate::record::Note;
 use crate::snapshot_vote::interval;
 use ironfield_protocol::api::{ArchivedSnapshot, Phase};
 use ironfield_protocol::client::{SnapshotClaim, SnapshotHeader};
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::StoredSnapshot;
 use ironfield_protocol::{SeatSet, Time, TurnNumber};
 use std::task::Poll;
@@ -113,7 +112,7 @@ impl ArchiveWrites {
 
 impl Sequencer {
     /// Has the newest snapshot of a turn below `before` put in the archive, of those that a seat can deliver. Ask
-    /// until that is saved. The answer is the snapshot's turn, if there is one. The cell must use format 2.
+    /// until that is saved. The answer is the snapshot's turn, if there is one.
     pub fn archive_snapshot(
         &mut self,
         now: Time,
@@ -152,10 +151,8 @@ impl Sequencer {
 
     /// Has the newest snapshot archived, since every player may quit during an official's pause.
     pub(super) fn archive_for_pause(&mut self, now: Time) {
-        if Needs::<2>::met_by_scope().is_some() {
-            self.uploads.archive_writes.begin(now, self.record.state.turns);
-            self.uploads_idle = false;
-        }
+        self.uploads.archive_writes.begin(now, self.record.state.turns);
+        self.uploads_idle = false;
     }
 
     /// Seeks the snapshot of an official's pause again whenever one of its backers connects. The first search may have
@@ -177,16 +174,10 @@ impl Sequencer {
     }
 
     /// Takes the answer to a [`RoomEffect::WriteToArchive`].
-    pub fn snapshot_written(
-        &mut self,
-        now: Time,
-        needs: Needs<2>,
-        header: SnapshotHeader,
-        is_safe: bool,
-    ) {
+    pub fn snapshot_written(&mut self, now: Time, header: SnapshotHeader, is_safe: bool) {
         self.uploads.archive_writes.written(now, header.claim, is_safe);
         if is_safe && self.record.state.phase != Phase::Ended {
-            self.record.note(Note::SnapshotArchived(needs, Box::new(header.claim), header.link));
+            self.record.note(Note::SnapshotArchived(Box::new(header.claim), header.link));
         }
     }
 }

@@ -180,7 +180,7 @@ impl DivergenceDetector {
     pub fn note_new_game(&mut self, seat: Seat, record: &mut RecordBuilder) {
         if let Some(last) = record.state.reported[seat].max(self.newest_queued(seat)) {
             self.new_games.insert(seat, last + 1);
-            record.note_since_3(|needs| Note::NewGame(needs, seat, last + 1));
+            record.note(Note::NewGame(seat, last + 1));
         }
     }
 

@@ -11,7 +11,6 @@ use crate::record::Note;
 use crate::saves::Winner;
 use crate::vote_hashes::{count, everyone};
 use ironfield_protocol::api::{Phase, SideParts};
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::parts::{self, Part};
 use ironfield_protocol::upstream::StoredSnapshot;
 use ironfield_protocol::{Seat, SeatSet, StateHash, Time, TurnNumber};
@@ -155,7 +154,7 @@ impl Sequencer {
         if self.record.flags().next().is_none() {
             return false;
         }
-        let Some(needs) = Needs::met_by_scope() else { return false };
+
         let (state, none) = (&self.record.state, Postmortems::default());
         let state_turn = (self.snapshot_every > 0 && state.ending.is_none()).then_some(state.turns);
         // An outvoted seat reloads from the next snapshot. A liar can at most double their number.
@@ -176,10 +175,10 @@ impl Sequencer {
                     }
                 }
                 self.uploads_idle = false;
-                self.record.note(Note::Postmortem(needs, Box::new(postmortem), suspects));
+                self.record.note(Note::Postmortem(Box::new(postmortem), suspects));
             }
             if !outvoted.covers(flag.minority) {
-                self.record.note(Note::Outvoted(needs, flag.minority));
+                self.record.note(Note::Outvoted(flag.minority));
             }
         }
         wants_snapshot && state_turn.is_some()
@@ -236,7 +235,7 @@ impl Sequencer {
     }
 
     /// Takes the answer to a [`RoomEffect::ArchiveEvidence`].
-    pub fn evidence_archived(&mut self, now: Time, needs: Needs<2>, id: EvidenceId, is_safe: bool) {
+    pub fn evidence_archived(&mut self, now: Time, id: EvidenceId, is_safe: bool) {
         let Some(at) = self.collections.iter().position(|it| it.id == id) else { return };
         if !is_safe {
             let collection = &mut self.collections[at];
@@ -245,7 +244,7 @@ impl Sequencer {
         }
         self.collections.remove(at);
         if self.record.state.phase != Phase::Ended {
-            self.record.note(Note::EvidenceArchived(needs, id));
+            self.record.note(Note::EvidenceArchived(id));
         }
     }
 }

@@ -72,8 +72,7 @@ pub(super) struct Lifecycle {
     abandoned_from: Time,
     /// The start of the part of the present wait, pause or ending that is not yet saved.
     since: Time,
-    /// How much of a lobby's saved wait came before its last substitution. Format 3 drops that from the state itself.
-    forgiven_ms: u32,
+
     /// The first turn for which a missing report counts as overdue.
     lag_from: TurnNumber,
     next_review: Time,
@@ -105,7 +104,7 @@ impl Lifecycle {
             settled_at: if was_anyone_connected { now + RECONNECT_GRACE } else { now },
             abandoned_from: if is_new { now } else { now + RECOVERY_GRACE },
             since: now,
-            forgiven_ms: 0,
+
             lag_from: state.turns,
             next_review: now,
             last_tick: now,
@@ -256,7 +255,7 @@ impl Lifecycle {
     /// Counts a seat's absence from now, because the time so far was its former player's.
     pub fn restart_absence(&mut self, now: Time, seat: Seat, state: &MatchState) {
         if state.phase == Phase::Waiting {
-            (self.since, self.forgiven_ms) = (now, state.waited_ms);
+            self.since = now;
         }
         self.away_since[seat] = now;
     }
@@ -264,7 +263,7 @@ impl Lifecycle {
     /// Begins to wait for the player to whom a seat has just been assigned.
     pub fn expect_newcomer(&mut self, now: Time, seat: Seat, state: &MatchState) {
         if state.phase == Phase::Waiting {
-            (self.since, self.forgiven_ms) = (now, 0);
+            self.since = now;
         }
         let Attendance { seen, connected, leaving, .. } = &mut self.attendance;
         for seats in [seen, connected, leaving, &mut self.cut_off] {
@@ -447,8 +446,8 @@ impl Lifecycle {
         let loading = (self.staying(state) & self.attendance.seen) - self.attendance.ready;
         let to_load =
             if loading.is_empty() { Duration::ZERO } else { loading_time(spec, state.turns) };
-        let saved_ms = state.waited_ms.saturating_sub(self.forgiven_ms);
-        let waited = Duration::from_millis(saved_ms.into()) + (now - self.since);
+
+        let waited = Duration::from_millis(state.waited_ms.into()) + (now - self.since);
         (seconds(spec.start_timeout_s) + to_load).saturating_sub(waited)
     }
 
@@ -574,7 +573,7 @@ impl Lifecycle {
             let has_waited = |at| spec.period() * (record.state.turns - at) > delay;
             match may_join && record.state.absent_at[seat].is_none_or(has_waited) {
                 true => {
-                    record.note_since_2(|needs| Note::Joining(needs, seat));
+                    record.note(Note::Joining(seat));
                     record.event(Event::Joined { seat });
                 }
                 false => self.next_review = now,
@@ -650,9 +649,6 @@ impl Lifecycle {
         let is_overdue = now - self.since >= FINAL_HASH_WAIT || spec.period() * turns >= ENDING_MAX;
         if (is_compared && heard.covers(self.active(&record.state))) || is_overdue {
             record.event(Event::Ended { hashes: hashes.clone() });
-            if let Some(seat) = record.state.stand_in_for_disputer(spec.seats) {
-                record.note_since_2(|needs| Note::Outvoted(needs, SeatSet::from_iter([seat])));
-            }
         }
     }
 }
@@ -663,7 +659,7 @@ fn excuse_the_punctual(shut_out: SeatSet, spec: &MatchSpec, record: &mut RecordB
     let state = &record.state;
     let excused = state.seating.due_after(TurnNumber::MAX - 1);
     for seat in (shut_out - state.played - state.no_shows(spec.seats) - excused).iter() {
-        record.note_since_3(|needs| Note::Due(needs, seat, TurnNumber::MAX));
+        record.note(Note::Due(seat, TurnNumber::MAX));
     }
 }
 
@@ -672,7 +668,7 @@ fn note_recorded_newcomers(absent: SeatSet, record: &mut RecordBuilder) {
     let turns = record.state.turns;
     for seat in (absent - record.state.played).iter() {
         if (1..turns).contains(&record.state.seating.held_from(seat)) {
-            record.note_since_3(|needs| Note::Due(needs, seat, turns));
+            record.note(Note::Due(seat, turns));
         }
     }
 }

@@ -6,23 +6,16 @@
 use super::Sequencer;
 use crate::record::Note;
 use ironfield_protocol::api::Phase;
-use ironfield_protocol::format::Needs;
+
 use ironfield_protocol::{InputSeq, Seat, TurnNumber};
 
 /// A game that has lost its seat unawares finds that out within this time, since its edge is silent.
 const UNAWARE_S: TurnNumber = 15;
 
-/// The login of a seat's first connection.
-const FIRST_LOGIN: InputSeq = 1;
-
 impl Sequencer {
     /// Whether the seat's last game may still be playing through its standby, which names no login.
     pub(super) fn may_have_two_games(&self, seat: Seat) -> bool {
-        // Before format 3, a new leader cannot tell when the seat's game came.
-        let may_have_just_come = Needs::<3>::met_by_scope().is_none()
-            && self.logins.get(&seat) > Some(&FIRST_LOGIN)
-            && self.is_recent(self.first_turn);
-        may_have_just_come || self.had_two_games_at(seat).is_some_and(|turn| self.is_recent(turn))
+        self.had_two_games_at(seat).is_some_and(|turn| self.is_recent(turn))
     }
 
     /// An older SDK notices no silence while its game is far behind, and its standby's reports show that.
@@ -38,7 +31,7 @@ impl Sequencer {
     }
 
     fn had_two_games_at(&self, seat: Seat) -> Option<TurnNumber> {
-        let at = self.two_games.get(&seat).copied();
+        let at = self.record.state.seating.two_games.get(&seat).copied();
         at.filter(|&at| at > self.passes_revoked_at(seat))
     }
 
@@ -49,15 +42,15 @@ impl Sequencer {
     }
 
     fn note_two_games(&mut self, seat: Seat) {
-        let at = self.record.state.turns + 1;
-        if self.two_games.insert(seat, at) != Some(at) {
-            self.record.note_since_3(|needs| Note::TwoGames(needs, seat));
+        let state = &self.record.state;
+        if state.seating.two_games.get(&seat) != Some(&(state.turns + 1)) {
+            self.record.note(Note::TwoGames(seat));
         }
     }
 
     /// Whether a game that was started later than the one with this login has had the seat.
     pub fn is_superseded(&self, seat: Seat, login: InputSeq) -> bool {
-        self.logins.get(&seat) > Some(&login)
+        self.record.state.logins.get(&seat) > Some(&login)
     }
 
     /// Takes the login of the connection that holds the seat. One that was never given out is ignored.
@@ -66,16 +59,14 @@ impl Sequencer {
         if self.is_superseded(seat, login) || Some(login) > state.first_seq[seat] {
             return;
         }
-        let former = self.logins.insert(seat, login);
-        if state.logins.get(&seat) != Some(&login) && state.phase != Phase::Ended {
-            self.record.note_since_2(|needs| Note::LoggedIn(needs, seat, login));
-            if former != Some(login) {
-                self.detector.note_new_game(seat, &mut self.record);
-                // A game of the first release names no login, and is known only by its reports.
-                let reported_below = self.detector.new_games.get(&seat);
-                if former.is_some() || reported_below > Some(&self.passes_revoked_at(seat)) {
-                    self.note_two_games(seat);
-                }
+        let former = state.logins.get(&seat).copied();
+        if former != Some(login) && state.phase != Phase::Ended {
+            self.record.note(Note::LoggedIn(seat, login));
+            self.detector.note_new_game(seat, &mut self.record);
+            // A game that names no login is known only by its reports.
+            let reported_below = self.detector.new_games.get(&seat);
+            if former.is_some() || reported_below > Some(&self.passes_revoked_at(seat)) {
+                self.note_two_games(seat);
             }
         }
     }

@@ -39,7 +39,7 @@ impl Sequencer {
             Order::Remove(seat, _) => {
                 let state = &self.record.state;
                 if (state.vacant() & state.seats_with_outcomes()).contains(seat) {
-                    self.record.note_since_2(|needs| Note::Vacated(needs, seat));
+                    self.record.note(Note::Vacated(seat));
                 }
                 self.unseat(now, seat);
                 self.lifecycle.attendance_mut().leaving.insert(seat);
@@ -51,20 +51,18 @@ impl Sequencer {
                 if player.is_some()
                     && player.as_ref() != self.record.state.results.players.get(&seat)
                 {
-                    self.record.note_since_2(|needs| Note::Substituted(needs, seat));
+                    self.record.note(Note::Substituted(seat));
                     self.expect_substitute(now, seat);
                 }
                 self.record.league_note(LeagueNote::Reissued { seat, generation, player, token });
             }
-            Order::Start(needs) => {
+            Order::Start => {
                 self.lifecycle.discount_stall(now, &self.spec);
                 let left = self.lifecycle.time_to_start(now, &self.spec, &self.record.state);
                 let left_s = left.as_millis().div_ceil(1000) as u32;
-                self.record.note(Note::StartOrdered(needs, left_s * u32::from(self.spec.turn_hz)));
+                self.record.note(Note::StartOrdered(left_s * u32::from(self.spec.turn_hz)));
             }
-            Order::Announce { needs, key, ref announcement, .. } => {
-                self.announce(now, needs, key, announcement)
-            }
+            Order::Announce { key, ref announcement, .. } => self.announce(now, key, announcement),
         }
         self.lifecycle.save_attendance(&mut self.record);
         self.lifecycle.review_at_next_tick();
@@ -121,7 +119,7 @@ impl Sequencer {
             Order::Reissue { seat, .. } if state.seating.open.contains(seat) => {
                 return Err(OrderError::SeatOpen(seat));
             }
-            Order::Start(_) => {
+            Order::Start => {
                 let is_under_way = matches!(state.phase, Phase::Playing | Phase::Paused);
                 (state.seating.is_start_ordered || is_under_way, true)
             }
@@ -163,7 +161,7 @@ impl Sequencer {
         if state.phase != Phase::Waiting && !state.played.contains(seat) {
             let grace = self.spec.start_timeout_s * u32::from(self.spec.turn_hz);
             let due = state.turns.saturating_add(grace);
-            self.record.note_since_3(|needs| Note::Due(needs, seat, due));
+            self.record.note(Note::Due(seat, due));
         }
     }
 
@@ -188,19 +186,19 @@ impl Sequencer {
             // A bad upload counts against the seat until it is assigned.
             uploads: _,
             // What came before a revocation is passed over.
-            two_games: _,
+
             // These change below.
             record: _,
             inputs: _,
             detector: _,
-            logins: _,
+
             lifecycle: _,
         } = self;
         self.detach(now, seat);
         self.inputs.restart(seat, &self.record.state);
         self.detector.forget_early(seat);
         self.detector.note_new_game(seat, &mut self.record);
-        self.logins.remove(&seat);
+
         self.lifecycle.forget_requests(seat, &self.record.state);
     }
 }

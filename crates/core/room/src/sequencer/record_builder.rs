@@ -5,7 +5,7 @@
 
 use crate::record::{LeagueNote, Note};
 use crate::state::MatchState;
-use ironfield_protocol::format::Needs;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::turn::{Divergence, Event, TurnWriter};
 use ironfield_protocol::{MatchSpec, frame};
 
@@ -16,7 +16,8 @@ const NOTES_CAPACITY_KEPT: usize = 16;
 pub(super) struct RecordBuilder {
     /// The match as it will be once everything written so far is saved.
     pub state: MatchState,
-    /// They are encoded only with their record, since the cell's format may change before then.
+    /// The format of the command that will carry the record. It changes only while the record is empty.
+    pub format: Format,
     notes: Vec<Note>,
     events: Vec<Event>,
     /// How much of the next turn its announcements take.
@@ -24,8 +25,8 @@ pub(super) struct RecordBuilder {
 }
 
 impl RecordBuilder {
-    pub fn new(state: MatchState) -> RecordBuilder {
-        RecordBuilder { state, notes: Vec::new(), events: Vec::new(), announced_bytes: 0 }
+    pub fn new(state: MatchState, format: Format) -> RecordBuilder {
+        RecordBuilder { state, format, notes: Vec::new(), events: Vec::new(), announced_bytes: 0 }
     }
 
     pub fn prefetch_notes(&self) {
@@ -34,21 +35,7 @@ impl RecordBuilder {
 
     pub fn note(&mut self, note: Note) {
         self.notes.push(note.clone());
-        self.state.note(note);
-    }
-
-    /// Adds a note of format 2, or does without it in a record of format 1.
-    pub fn note_since_2(&mut self, note: impl FnOnce(Needs<2>) -> Note) {
-        if let Some(needs) = Needs::met_by_scope() {
-            self.note(note(needs));
-        }
-    }
-
-    /// Adds a note of format 3, or does without it in a record of an earlier format.
-    pub fn note_since_3(&mut self, note: impl FnOnce(Needs<3>) -> Note) {
-        if let Some(needs) = Needs::met_by_scope() {
-            self.note(note(needs));
-        }
+        self.state.note(note, self.format);
     }
 
     pub fn league_note(&mut self, note: LeagueNote) {
@@ -56,7 +43,7 @@ impl RecordBuilder {
     }
 
     pub fn event(&mut self, event: Event) {
-        self.state.event(&event);
+        self.state.event(&event, self.format);
         self.events.push(event);
     }
 
@@ -93,7 +80,8 @@ impl RecordBuilder {
     }
 
     fn put_notes(&mut self, out: &mut Vec<u8>) {
-        frame::put_with(out, |out| self.notes.iter().for_each(|note| frame::put_value(out, note)));
+        let put = |out: &mut _| self.notes.iter().for_each(|note| frame::put_value(out, note));
+        self.format.scope(|| frame::put_with(out, put));
         self.notes.clear();
         self.notes.shrink_to(NOTES_CAPACITY_KEPT);
     }

@@ -31,10 +31,9 @@ const RATE_WINDOW: Duration = Duration::from_secs(1);
 /// Who wants a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Asker {
-    /// An edge, for its joiners. One of format 1 cannot be told to wait.
+    /// An edge, for its joiners.
     Edge {
         requester: u64,
-        can_wait: bool,
     },
     Archive,
 }
@@ -75,7 +74,7 @@ impl Request {
 
     fn patience(&self) -> u32 {
         match self.asker {
-            Asker::Edge { can_wait, .. } => can_wait.into(),
+            Asker::Edge { .. } => 1,
             Asker::Archive => ARCHIVE_PATIENCE,
         }
     }

@@ -10,7 +10,6 @@ use crate::record::Note;
 use crate::state::MatchState;
 use crate::{OrderError, Room};
 use ironfield_protocol::api::Phase;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{Time, TurnNumber};
 use std::task::Poll;
@@ -48,7 +47,7 @@ impl Suspension {
 
 impl Sequencer {
     /// Begins to suspend the match, unless that has begun. It is saved with the next record.
-    pub fn suspend(&mut self, now: Time, needs: Needs<2>) -> Result<(), OrderError> {
+    pub fn suspend(&mut self, now: Time) -> Result<(), OrderError> {
         let state = &self.record.state;
         match state.phase {
             _ if state.saves.suspended_at.is_some() => return Ok(()),
@@ -58,7 +57,7 @@ impl Sequencer {
             Phase::Loading | Phase::Waiting => return Err(OrderError::NotStarted),
             _ => return Err(OrderError::Over),
         }
-        self.record.note(Note::Suspending(needs));
+        self.record.note(Note::Suspending);
         self.suspension = Suspension::of(&self.record.state, now);
         Ok(())
     }

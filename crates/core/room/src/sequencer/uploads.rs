@@ -427,9 +427,7 @@ impl Uploads {
             }
         }
         self.requests.iter_mut().find_map(|request| match request.asker {
-            Asker::Edge { requester, can_wait: true }
-                if now - request.reassured_at >= REASSURE_EVERY =>
-            {
+            Asker::Edge { requester } if now - request.reassured_at >= REASSURE_EVERY => {
                 request.reassured_at = now;
                 Some(RoomEffect::StillFinding { requester, before: request.before })
             }

@@ -6,6 +6,7 @@ use ironfield_client::{Game, adjudicate};
 use ironfield_core_room::{END_RULES, EndWait, Room, UploadPolicy};
 use ironfield_protocol::api::{Phase, Presence};
 use ironfield_protocol::client::Action;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::registration::{Policy, Registration};
 use ironfield_protocol::replay::{Header, Replay};
 use ironfield_protocol::turn::{Event, Turn};
@@ -468,7 +469,7 @@ impl Trial {
         let mut trial = Trial::new(self.others, Reply::PlayOn, Moment::InPlay);
         let log = self.table.turns[..turns as usize].to_vec();
         for turn in &log {
-            room.preload(turn).unwrap();
+            room.preload(turn, Format::NEWEST).unwrap();
             trial.race.step(&Turn::parse(turn).unwrap());
         }
         room.finish_loading();

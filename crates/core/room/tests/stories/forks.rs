@@ -8,7 +8,7 @@ use ironfield_core_room::{
 };
 use ironfield_protocol::api::{Phase, Presence, RoomStatus};
 use ironfield_protocol::client::Action;
-use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::registration::{Policy, Registration};
 use ironfield_protocol::replay::{Header, Replay};
 use ironfield_protocol::turn::Turn;
@@ -45,7 +45,6 @@ fn playing(players: &[&str], policy: Policy) -> Table {
 pub fn assign(table: &mut Table, seat: u8, player: &str) -> Result<(), OrderError> {
     let (seat, Digest(digest)) = (Seat(seat), Digest::of(player.as_bytes()));
     table.order(Order::Announce {
-        needs: Needs::met_by(table.format).unwrap(),
         key: u64::from_le_bytes(*digest.first_chunk().unwrap()),
         announcement: Announcement::Assignment { seat, player: Some(player.into()), data: vec![] },
         vacancy: Some(Vacancy {
@@ -57,7 +56,7 @@ pub fn assign(table: &mut Table, seat: u8, player: &str) -> Result<(), OrderErro
 
 /// Suspends a match, and waits for no snapshot.
 pub fn suspend(table: &mut Table) {
-    table.sequencer.suspend(table.now, Needs::met_by(table.format).unwrap()).unwrap();
+    table.sequencer.suspend(table.now).unwrap();
     table.run(1);
     end(table);
 }
@@ -90,13 +89,12 @@ pub fn fork_with(
     registration.check(parent.room.spec()).unwrap();
     let (format, turns) = (parent.format, parent.turns[..heritage.turns as usize].to_vec());
     let mut room = Room::new(parent.room.spec().clone(), true);
-    format.scope(|| {
-        room.register(format.read_tagged(&format.tagged(&registration)).unwrap().1, None);
-        turns.iter().for_each(|turn| room.preload(turn).unwrap());
-        room.finish_loading();
-    });
+    room.register(format.read_tagged(&format.tagged(&registration)).unwrap().1, None);
+    turns.iter().for_each(|turn| room.preload(turn, format).unwrap());
+    room.finish_loading();
     let mut table = Table::around(room, UploadPolicy::OnDemand);
-    (table.format, table.turns) = (format, turns);
+    table.use_format(format);
+    table.turns = turns;
     Ok(table)
 }
 
@@ -118,7 +116,7 @@ fn cast(table: &Table) -> String {
 /// Bob leaves in turn 20. In turn 30 dan gets his seat, and eve an open one.
 fn backfilled(format: Format) -> Table {
     let mut table = lobby(spec(4), &["ann", "bob", "cat", ""], Policy::default());
-    table.format = format;
+    table.use_format(format);
     gather(&mut table);
     table.run(19);
     table.act(1, Action::Leave);

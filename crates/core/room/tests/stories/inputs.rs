@@ -133,14 +133,13 @@ fn the_standby_of_a_displaced_game_that_was_far_behind_cannot_take_the_new_games
 
 #[test]
 fn a_displaced_game_takes_no_number_from_a_new_leader_nor_while_it_stays_unaware() {
-    use ironfield_protocol::format::Format;
-    for (format, turns) in [(Format(2), 1), (Format::NEWEST, 1), (Format::NEWEST, 400)] {
+    for turns in [1, 400] {
         let mut table = Table::playing(spec(2));
-        table.format = format;
+
         table.reporting = [Seat(0), Seat(1)].into_iter().collect();
         let [_, first] = [200, turns].map(|turns| {
-            let first = format.scope(|| table.sequencer.attach(table.now, Seat(0)));
-            format.scope(|| table.sequencer.log_in(Seat(0), first));
+            let first = table.sequencer.attach(table.now, Seat(0));
+            table.sequencer.log_in(Seat(0), first);
             table.run(turns);
             first
         });
@@ -150,9 +149,9 @@ fn a_displaced_game_takes_no_number_from_a_new_leader_nor_while_it_stays_unaware
         table.join(0);
         let report = Action::Report { turn: 0, hash: crate::table::TRUE.into() };
         for copy in [report, Action::Input { seq: first + 1, payload: b"copy" }] {
-            format.scope(|| table.sequencer.act_by_standby(Seat(0), copy));
+            table.sequencer.act_by_standby(Seat(0), copy);
         }
         table.run(20);
-        assert_eq!(numbers(&table), [first], "format {format}, after {turns} turns");
+        assert_eq!(numbers(&table), [first], " after {turns} turns");
     }
 }

@@ -156,7 +156,7 @@ fn dated(after: i32) -> Agreement {
     table.run(5);
     table.report(1, last, TRUE);
     let played = Some(last.strict_add_signed(after));
-    table.format.scope(|| table.sequencer.report_outcome(Seat(1), OUTCOME, false, played));
+    table.sequencer.report_outcome(Seat(1), OUTCOME, false, played);
     table.save_notes();
     table.fail_over();
     agreement(&mut table)

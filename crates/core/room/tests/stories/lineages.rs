@@ -6,7 +6,6 @@ use fastrand::Rng;
 use ironfield_core_room::{Announcement, Order};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::Action;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::registration::Policy;
 use ironfield_protocol::turn::{EndReason, Event};
 use ironfield_protocol::{Exit, MatchSpec, PassGeneration, Seat};
@@ -167,19 +166,15 @@ impl Lineage {
     fn officiate(&mut self, seat: u8) {
         let (at, name) = (usize::from(seat), self.name());
         let (table, is_open) = (&mut self.table, self.answered.places[at].player.is_none());
-        let (needs, generation) =
-            (Needs::met_by(table.format).unwrap(), table.room.pass_generation(Seat(seat)));
+        let generation = table.room.pass_generation(Seat(seat));
         let (key, announcement) = (self.rng.u64(..), Announcement::Input(name.clone().into()));
         let (next, player) = (PassGeneration(generation.0 + 1), Some(name.clone()));
         let reissue = Order::Reissue { seat: Seat(seat), generation: next, player, token: key };
         match self.rng.u8(..12) {
             0 => _ = table.pause(),
             1 | 2 => _ = table.resume(),
-            3 => _ = table.order(Order::Start(needs)),
-            4 if table
-                .order(Order::Announce { needs, key, announcement, vacancy: None })
-                .is_ok() =>
-            {
+            3 => _ = table.order(Order::Start),
+            4 if table.order(Order::Announce { key, announcement, vacancy: None }).is_ok() => {
                 self.answered.backend_inputs.push(name.into());
             }
             5 if !is_open && table.order(Order::Remove(Seat(seat), generation)).is_ok() => {
@@ -229,8 +224,8 @@ impl Lineage {
             }
             self.tick();
         }
-        let (needs, way) = (Needs::met_by(self.table.format).unwrap(), self.rng.u8(..4));
-        let is_suspended = way < 2 && self.table.sequencer.suspend(self.table.now, needs).is_ok();
+        let way = self.rng.u8(..4);
+        let is_suspended = way < 2 && self.table.sequencer.suspend(self.table.now).is_ok();
         while way < 3 && self.is_open_to_players() {
             if self.rng.bool() {
                 self.table.sequencer.request_end();

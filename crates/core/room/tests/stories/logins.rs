@@ -2,32 +2,25 @@
 
 use crate::table::{Table, spec};
 use ironfield_core_room::Order;
-use ironfield_protocol::format::Format;
 use ironfield_protocol::{InputSeq, PassGeneration, Seat};
 
 const SEAT: Seat = Seat(0);
 
 fn start_a_game(table: &mut Table) -> InputSeq {
     let login = table.sequencer.attach(table.now, SEAT);
-    table.format.scope(|| table.sequencer.log_in(SEAT, login));
+    table.sequencer.log_in(SEAT, login);
     table.run(1);
     login
 }
 
 #[test]
 fn the_game_that_was_started_last_keeps_the_seat_under_any_leader() {
-    for format in Format::all() {
-        let mut table = Table::waiting(spec(2));
-        table.format = format;
-        let logins = [(); 2].map(|()| start_a_game(&mut table));
-        assert_eq!(logins.map(|it| table.sequencer.is_superseded(SEAT, it)), [true, false]);
-        table.fail_over();
-        if format == Format::FIRST {
-            // Its edge names the login to each new leader.
-            table.sequencer.log_in(SEAT, logins[1]);
-        }
-        assert_eq!(logins.map(|it| table.sequencer.is_superseded(SEAT, it)), [true, false]);
-    }
+    let mut table = Table::waiting(spec(2));
+
+    let logins = [(); 2].map(|()| start_a_game(&mut table));
+    assert_eq!(logins.map(|it| table.sequencer.is_superseded(SEAT, it)), [true, false]);
+    table.fail_over();
+    assert_eq!(logins.map(|it| table.sequencer.is_superseded(SEAT, it)), [true, false]);
 }
 
 #[test]

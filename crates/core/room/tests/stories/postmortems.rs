@@ -3,7 +3,6 @@
 use crate::table::{TRUE, Table, claim, seats, spec};
 use ironfield_core_room::{Evidence, Order};
 use ironfield_protocol::client::Action;
-use ironfield_protocol::format::Format;
 use ironfield_protocol::parts::Part;
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{
@@ -192,29 +191,11 @@ fn only_the_largest_sides_are_kept_and_a_late_one_joins_if_there_is_room() {
 }
 
 #[test]
-fn a_match_without_snapshots_gives_parts_alone_and_one_of_format_1_nothing() {
+fn a_match_without_snapshots_gives_parts_alone() {
     let mut table = Table::playing(MatchSpec { snapshot_every_turns: 0, ..spec(2) });
     diverge(&mut table, &[1]);
     assert_eq!(table.asked_for_parts, [(0, 30), (1, 30)]);
     assert_eq!(table.when(|it| *it == Event::SnapshotDue), []);
-
-    let mut table = Table::waiting(spec(3));
-    table.format = Format::FIRST;
-    table.seat_everyone();
-    diverge(&mut table, &[1]);
-    table.fail_over();
-    assert_eq!((table.flagged(), table.when(|it| *it == Event::SnapshotDue)), (vec![20], vec![]));
-}
-
-#[test]
-fn a_majority_gets_no_agreed_result_in_format_1() {
-    let mut table = Table::waiting(spec(3));
-    table.format = Format::FIRST;
-    table.seat_everyone();
-    diverge(&mut table, &[1]);
-    (0..3).for_each(|seat| table.finish_with(seat, b"the majority wins"));
-    table.run(50);
-    assert_ne!(table.room.result().agreement, Some(Agreement::Agreed), "a forgery is agreed");
 }
 
 #[test]
@@ -246,23 +227,6 @@ fn nor_can_it_pass_that_world_on_to_the_seat_in_a_fork() {
 }
 
 #[test]
-fn a_majority_cannot_hide_its_forgery_behind_earlier_flags_in_format_1() {
-    let mut table = Table::waiting(spec(3));
-    table.format = Format::FIRST;
-    table.seat_everyone();
-    table.run(200);
-    for turn in (0..160).step_by(20) {
-        [(0, TRUE), (2, WRONG)].into_iter().for_each(|(seat, hash)| table.report(seat, turn, hash));
-    }
-    diverge(&mut table, &[1]);
-    assert!(table.room.status().divergences.iter().all(|it| it.minority.is_empty()));
-    table.format = Format::NEWEST;
-    (0..3).for_each(|seat| table.finish_with(seat, b"the majority wins"));
-    table.run(50);
-    assert_eq!(table.room.result().agreement, Some(Agreement::Disagreed));
-}
-
-#[test]
 fn a_sides_state_comes_only_from_the_game_that_gave_its_hash() {
     for (is_reissued, fails_over) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut table = Table::playing(spec(2));
@@ -272,7 +236,7 @@ fn a_sides_state_comes_only_from_the_game_that_gave_its_hash() {
             table.order(Order::Reissue { seat, generation, player: None, token: 1 }).unwrap();
         } else {
             let login = table.sequencer.attach(table.now, seat);
-            table.format.scope(|| table.sequencer.log_in(seat, login));
+            table.sequencer.log_in(seat, login);
         }
         table.run(1);
         if fails_over {

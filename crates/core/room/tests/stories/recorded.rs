@@ -2,6 +2,7 @@ use crate::table::{TRUE, Table, claim, spec};
 use ironfield_core_room::{Order, PreloadError, Room, UploadPolicy};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::Action;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::turn::{Divergence, Event, Input, TurnWriter};
 use ironfield_protocol::{Link, MatchSpec, PassGeneration, Seat, SeatSet};
 
@@ -17,7 +18,7 @@ fn log() -> Vec<Vec<u8>> {
 
 fn resumed() -> Table {
     let mut room = Room::new(spec(3), true);
-    log()[..=1300].iter().for_each(|turn| room.preload(turn).unwrap());
+    log()[..=1300].iter().for_each(|turn| room.preload(turn, Format::NEWEST).unwrap());
     assert_eq!(room.phase(), Phase::Loading);
     room.finish_loading();
     Table::around(room, UploadPolicy::OnDemand)
@@ -71,15 +72,24 @@ fn a_bad_log_is_refused_by_turn_and_changes_nothing() {
     writer.input(Input { seat: Seat(3), seq: 1, payload: b"" });
     writer.finish(Link::genesis(&spec(3)));
 
-    assert_eq!(room.preload(b"not a turn at all"), Err(PreloadError::Malformed(0)));
-    assert_eq!(room.preload(&log[1]), Err(PreloadError::OutOfPlace { expected: 0, found: 1 }));
-    assert_eq!(room.preload(&foreign_turn), Err(PreloadError::BadInput(0)));
+    assert_eq!(room.preload(b"not a turn at all", Format::NEWEST), Err(PreloadError::Malformed(0)));
+    assert_eq!(
+        room.preload(&log[1], Format::NEWEST),
+        Err(PreloadError::OutOfPlace { expected: 0, found: 1 })
+    );
+    assert_eq!(room.preload(&foreign_turn, Format::NEWEST), Err(PreloadError::BadInput(0)));
     assert_eq!(room, Room::new(spec(3), true));
-    assert_eq!(log.iter().try_for_each(|turn| room.preload(turn)), Err(PreloadError::Ends(1301)));
+    assert_eq!(
+        log.iter().try_for_each(|turn| room.preload(turn, Format::NEWEST)),
+        Err(PreloadError::Ends(1301))
+    );
 
     let mut other = Room::new(MatchSpec { seed: 1, ..spec(3) }, true);
-    assert_eq!(other.preload(&log[0]), Err(PreloadError::BrokenChain(0)));
-    assert_eq!(Room::new(spec(3), false).preload(&log[0]), Err(PreloadError::NotLoading));
+    assert_eq!(other.preload(&log[0], Format::NEWEST), Err(PreloadError::BrokenChain(0)));
+    assert_eq!(
+        Room::new(spec(3), false).preload(&log[0], Format::NEWEST),
+        Err(PreloadError::NotLoading)
+    );
 }
 
 #[test]
@@ -100,7 +110,10 @@ fn a_log_is_refused_if_an_event_names_a_seat_that_the_match_lacks() {
         let mut writer = TurnWriter::new(&mut turn, 0);
         writer.event(event);
         writer.finish(Link::genesis(&spec(3)));
-        assert_eq!(Room::new(spec(3), true).preload(&turn), Err(PreloadError::NoSuchSeat(0)));
+        assert_eq!(
+            Room::new(spec(3), true).preload(&turn, Format::NEWEST),
+            Err(PreloadError::NoSuchSeat(0))
+        );
     }
 }
 
@@ -112,6 +125,6 @@ fn the_flags_of_a_recorded_log_are_not_the_new_matchs() {
     writer.event(Event::Diverged(Divergence { turn: 0, minority: SeatSet::EMPTY, hashes }));
     writer.finish(Link::genesis(&spec(2)));
     let mut room = Room::new(spec(2), true);
-    room.preload(&turn).unwrap();
+    room.preload(&turn, Format::NEWEST).unwrap();
     assert_eq!(room.status().divergences, []);
 }

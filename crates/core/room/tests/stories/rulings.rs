@@ -1,6 +1,6 @@
 //! Random matches, in which two seats do as they please and change hands. The ruling must blame nobody else.
 
-use crate::seating::{assignment, come, needs};
+use crate::seating::{assignment, come};
 use crate::table::{TRUE, Table, spec};
 use fastrand::Rng;
 use ironfield_client::{Game, adjudicate};
@@ -118,7 +118,7 @@ impl Story {
                 _ => {}
             }
             if tick == starts_at {
-                _ = story.table.order(Order::Start(needs()));
+                _ = story.table.order(Order::Start);
             }
             if tick >= comes_at {
                 come(&mut story.table, HONEST.0);

@@ -4,7 +4,7 @@ use crate::table::{TRUE, Table, claim, seats, spec};
 use ironfield_core_room::{Announcement, Order, OrderError, Room, UploadPolicy, heritable};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::Action;
-use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::turn::{EndReason, Event, Turn};
 use ironfield_protocol::{Agreement, Digest, MatchSpec, PassGeneration, Seat, SeatSet, TurnNumber};
 use std::sync::LazyLock;
@@ -28,7 +28,7 @@ fn vouch(table: &mut Table, voters: impl IntoIterator<Item = u8>, state: &[u8]) 
 /// A match in which every seat has vouched for `state` at turn 600.
 fn with_snapshot(count: u8, state: &[u8]) -> Table {
     let mut table = Table::playing(spec(count));
-    table.can_wait = true;
+
     table.run_through(600);
     vouch(&mut table, 0..count, state);
     table.run(10);
@@ -87,7 +87,7 @@ fn a_joiner_starts_within_ten_seconds_though_uploads_run_at_a_megabit() {
 #[test]
 fn a_snapshot_whose_upload_outlasts_its_vote_is_served_until_it_is_withdrawn() {
     let mut table = Table::playing(MatchSpec { snapshot_every_turns: 30, ..spec(2) });
-    table.can_wait = true;
+
     table.run_through(30);
     vouch(&mut table, 0..2, &LARGE[0]);
     table.run(10);
@@ -154,7 +154,7 @@ fn a_seat_that_reconnects_to_be_asked_again_cannot_hold_a_joiner() {
 }
 
 fn suspend(table: &mut Table) -> Result<(), OrderError> {
-    table.sequencer.suspend(table.now, Needs::met_by(table.format).unwrap())?;
+    table.sequencer.suspend(table.now)?;
     table.run(1);
     Ok(())
 }
@@ -254,11 +254,11 @@ fn a_suspension_outlives_its_leader_at_every_step() {
 /// A fork of a match that was suspended at turn 611.
 fn fork(parent: &Table) -> Table {
     let mut room = Room::new(MatchSpec { start_timeout_s: 5, ..parent.room.spec().clone() }, true);
-    parent.turns[..612].iter().for_each(|turn| room.preload(turn).unwrap());
-    room.inherit(*parent.room.archived_snapshots().last().unwrap());
+    parent.turns[..612].iter().for_each(|turn| room.preload(turn, Format::NEWEST).unwrap());
+    room.inherit(*parent.room.archived_snapshots().last().unwrap(), Format::NEWEST);
     room.finish_loading();
     let mut table = Table::around(room, UploadPolicy::OnDemand);
-    (table.archive, table.can_wait) = (parent.archive.clone(), true);
+    table.archive = parent.archive.clone();
     table
 }
 
@@ -383,10 +383,9 @@ fn paused(count: u8) -> Table {
 #[test]
 fn an_end_that_follows_a_suspension_at_once_leaves_the_fork_every_answered_input() {
     let mut table = paused(2);
-    let (needs, announcement) =
-        (Needs::met_by(table.format).unwrap(), Announcement::Input(vec![9]));
-    table.order(Order::Announce { needs, key: 1, announcement, vacancy: None }).unwrap();
-    table.sequencer.suspend(table.now, needs).unwrap();
+    let announcement = Announcement::Input(vec![9]);
+    table.order(Order::Announce { key: 1, announcement, vacancy: None }).unwrap();
+    table.sequencer.suspend(table.now).unwrap();
     table.sequencer.request_end();
     table.run(2);
     assert!(last_of_play(&table).contains(&Event::BackendInput { payload: vec![9] }));
@@ -418,7 +417,7 @@ fn a_fork_of_an_early_turn_waits_for_no_later_snapshot() {
 fn the_remarks_have_digests_only_if_the_match_ended_in_a_format_that_carries_them() {
     for (format, has_digest) in [(Format(2), false), (Format(3), true)] {
         let mut table = Table::waiting(spec(3));
-        table.format = format;
+        table.use_format(format);
         table.seat_everyone();
         table.run_through(600);
         vouch(&mut table, 0..2, &SMALL[0]);
@@ -490,7 +489,7 @@ fn a_suspension_does_not_override_an_end_that_came_first() {
 fn an_ended_match_names_second_hand_backers_only_if_every_node_can_be_told_them() {
     for (format, named) in [(Format(2), seats(&[])), (Format(3), seats(&[2]))] {
         let mut table = Table::playing(spec(3));
-        table.format = format;
+        table.use_format(format);
         table.run_through(600);
         vouch(&mut table, 0..2, &SMALL[0]);
         table.run(50);

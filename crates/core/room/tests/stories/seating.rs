@@ -4,7 +4,7 @@ use crate::table::{TRUE, Table, claim, seats, spec};
 use ironfield_core_room::{Announcement, Order, OrderError, Room, UploadPolicy, Vacancy};
 use ironfield_protocol::api::{ArchivedSnapshot, Phase, Presence};
 use ironfield_protocol::client::Action;
-use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::limits::TURN_BYTES_MAX;
 use ironfield_protocol::registration::{Policy, Registration};
 use ironfield_protocol::turn::{EndReason, Event, Turn};
@@ -12,10 +12,6 @@ use ironfield_protocol::{Agreement, Exit, MatchSpec, PassGeneration, Seat, TurnN
 
 const STRICT: Policy =
     Policy { end_on_no_show: true, disconnect_pause_s: 20, finish_timeout_s: 10 };
-
-pub fn needs() -> Needs<2> {
-    Needs::met_by(Format::NEWEST).unwrap()
-}
 
 /// A waiting match, in which a seat with an empty id is open.
 fn lobby(players: &[&str]) -> Table {
@@ -58,7 +54,7 @@ pub fn assignment(table: &Table, key: u64, seat: u8, player: &str) -> Order {
     let vacancy = status.seats.get(seat.index()).is_some_and(|it| it.vacant).then_some(vacancy);
     let announcement =
         Announcement::Assignment { seat, player: Some(player.into()), data: player.into() };
-    Order::Announce { needs: needs(), key, announcement, vacancy }
+    Order::Announce { key, announcement, vacancy }
 }
 
 fn assign(table: &mut Table, seat: u8, player: &str) -> Result<(), OrderError> {
@@ -67,12 +63,7 @@ fn assign(table: &mut Table, seat: u8, player: &str) -> Result<(), OrderError> {
 }
 
 fn input(key: u64, payload: &[u8]) -> Order {
-    Order::Announce {
-        needs: needs(),
-        key,
-        announcement: Announcement::Input(payload.into()),
-        vacancy: None,
-    }
+    Order::Announce { key, announcement: Announcement::Input(payload.into()), vacancy: None }
 }
 
 fn assigned(seat: u8, player: &str) -> Event {
@@ -127,14 +118,14 @@ fn a_match_that_is_started_now_forfeits_nobody_and_a_new_leader_starts_it() {
     let mut table = lobby(&["ann", "bob"]);
     come(&mut table, 0);
     table.run(5);
-    table.order(Order::Start(needs())).unwrap();
+    table.order(Order::Start).unwrap();
     assert!(table.room.has_pending_order());
     table.fail_over();
     table.run(5);
     come(&mut table, 0);
     table.run(50);
     assert_eq!(table.events(), [(0, Event::Started { present: seats(&[0]) })]);
-    assert_eq!(table.order(Order::Start(needs())), Ok(()));
+    assert_eq!(table.order(Order::Start), Ok(()));
     come(&mut table, 1);
     table.run(20);
     assert_eq!(end(&mut table, &[0, 1]), Some(Agreement::Agreed));
@@ -382,7 +373,7 @@ fn a_recorded_assignment_lets_its_seat_play_on() {
     assign(&mut first, 1, "cat").unwrap();
     first.run(1);
     let mut room = Room::new(spec(2), true);
-    first.turns.iter().for_each(|turn| room.preload(turn).unwrap());
+    first.turns.iter().for_each(|turn| room.preload(turn, Format::NEWEST).unwrap());
     room.finish_loading();
     assert!(room.status().needs_version_2);
     let mut table = Table::around(room, UploadPolicy::OnDemand);
@@ -447,7 +438,7 @@ fn a_match_that_is_started_now_and_left_at_once_makes_no_no_show_of_a_player_who
         let mut table = lobby(&["ann", "bob"]);
         come(&mut table, 0);
         table.run(100);
-        table.order(Order::Start(needs())).unwrap();
+        table.order(Order::Start).unwrap();
         table.run(ticks);
         leave(&mut table, 0);
         table.run(50);
@@ -499,15 +490,18 @@ fn a_fork_does_not_take_a_newcomer_for_the_backer_whose_seat_it_has() {
     assign(&mut parent, 1, "cat").unwrap();
     parent.run(1);
     let mut room = Room::new(spec(2), true);
-    parent.turns.iter().for_each(|turn| room.preload(turn).unwrap());
-    room.inherit(ArchivedSnapshot {
-        claim: claim(600, TRUE, b"state"),
-        link: Turn::parse(&parent.turns[600]).unwrap().link(),
-        backers: seats(&[0, 1]),
-        against: seats(&[]),
-        dissenters: seats(&[]),
-        second_hand: seats(&[]),
-    });
+    parent.turns.iter().for_each(|turn| room.preload(turn, Format::NEWEST).unwrap());
+    room.inherit(
+        ArchivedSnapshot {
+            claim: claim(600, TRUE, b"state"),
+            link: Turn::parse(&parent.turns[600]).unwrap().link(),
+            backers: seats(&[0, 1]),
+            against: seats(&[]),
+            dissenters: seats(&[]),
+            second_hand: seats(&[]),
+        },
+        Format::NEWEST,
+    );
     room.finish_loading();
     let mut table = Table::around(room, UploadPolicy::OnDemand);
     table.join(1);
@@ -577,31 +571,26 @@ fn an_agreed_result_lists_no_other_outcome_of_a_newcomer_who_never_joined() {
     }
 }
 
-/// The agreement of a match in which a newcomer gives another outcome, which a02fbb64 overlooks. And that of a copy
-/// which is given the last turn without its notes, as a leader of that release would have written it.
-fn agreements_beside_a_newcomer(format: Format) -> [Agreement; 2] {
+/// The agreement of a match that ends in this format, after a newcomer has given another outcome.
+fn agreement_beside_a_newcomer(format: Format) -> Agreement {
     let mut table = lobby(&["", "bob", "cat"]);
-    table.format = format;
+    table.use_format(format);
     (1..3).for_each(|seat| come(&mut table, seat));
     table.run(100);
     assign(&mut table, 0, "dan").unwrap();
     table.sequencer.attach(table.now, Seat(0));
     table.say_outcome(0, b"lost");
     (1..3).for_each(|seat| table.finish_with(seat, b"won"));
-    let mut copy = table.room.clone();
     while !table.room.is_ended() {
-        copy = table.room.clone();
         table.run(1);
     }
-    let record = [&[0][..], table.turns.last().unwrap()].concat();
-    format.scope(|| copy.apply(&record).unwrap());
-    [table.room, copy].map(|it| it.result().agreement.unwrap())
+    table.room.result().agreement.unwrap()
 }
 
 #[test]
 fn a_match_keeps_the_agreement_that_the_leader_which_ended_it_has_published() {
-    assert_eq!(agreements_beside_a_newcomer(Format(2)), [Agreement::Disagreed, Agreement::Agreed]);
-    assert_eq!(agreements_beside_a_newcomer(Format::NEWEST), [Agreement::Disagreed; 2]);
+    assert_eq!(agreement_beside_a_newcomer(Format(2)), Agreement::Agreed);
+    assert_eq!(agreement_beside_a_newcomer(Format::NEWEST), Agreement::Disagreed);
 }
 
 #[test]
@@ -614,7 +603,7 @@ fn a_new_games_divergence_is_flagged_though_the_seats_last_game_had_diverged_too
         |table| reissue(table, 2, Some("dan")),
         |table| {
             let login = table.sequencer.attach(table.now, Seat(2));
-            table.format.scope(|| table.sequencer.log_in(Seat(2), login));
+            table.sequencer.log_in(Seat(2), login);
         },
     ];
     for (at, change) in changes.into_iter().enumerate() {
@@ -698,7 +687,7 @@ fn an_assignment_stands_through_a_reissue_until_its_player_is_replaced() {
 
 fn lobby_with_a_late_substitute(format: Format) -> Table {
     let mut table = lobby(&["ann", "bob"]);
-    table.format = format;
+    table.use_format(format);
     come(&mut table, 0);
     table.run(580);
     reissue(&mut table, 1, Some("max"));
@@ -707,24 +696,13 @@ fn lobby_with_a_late_substitute(format: Format) -> Table {
 
 #[test]
 fn a_substitute_in_a_lobby_has_its_own_time_to_come() {
-    for format in [Format(2), Format::NEWEST] {
+    for format in Format::runnable() {
         let mut table = lobby_with_a_late_substitute(format);
         for (ticks, is_no_show) in [(590, false), (20, true)] {
             table.run(ticks);
             assert_eq!(table.room.result().seats[1].no_show, is_no_show);
         }
     }
-}
-
-/// A known issue. Format 2 cannot save that the wait has begun again.
-#[test]
-#[should_panic(expected = "the substitute has lost its time")]
-fn a_substitute_in_a_lobby_keeps_its_time_through_a_failover_in_format_2() {
-    let mut table = lobby_with_a_late_substitute(Format(2));
-    table.fail_over();
-    come(&mut table, 0);
-    table.run(500);
-    assert!(!table.room.result().seats[1].no_show, "the substitute has lost its time");
 }
 
 #[test]
@@ -746,7 +724,7 @@ fn the_report_that_a_reload_leaves_out_does_not_make_its_seat_lag() {
 fn the_substitute_of_a_no_show_has_its_own_time_to_come() {
     let mut table = lobby(&["ann", "bob"]);
     come(&mut table, 0);
-    table.order(Order::Start(needs())).unwrap();
+    table.order(Order::Start).unwrap();
     table.run(700);
     reissue(&mut table, 1, Some("max"));
     for (ticks, is_no_show) in [(590, false), (20, true)] {
@@ -761,13 +739,13 @@ fn nobody_is_a_no_show_before_its_time_however_a_match_that_was_started_now_ends
     let endings: [fn(&mut Table); 3] = [
         |table| table.finish_with(0, b"ann won"),
         |table| table.vanish(0),
-        |table| table.sequencer.suspend(table.now, needs()).unwrap(),
+        |table| table.sequencer.suspend(table.now).unwrap(),
     ];
     for end in endings {
         let spec = MatchSpec { start_timeout_s: 300, abandon_after_s: 10, ..spec(2) };
         let mut table = Table::waiting(spec);
         come(&mut table, 0);
-        table.order(Order::Start(needs())).unwrap();
+        table.order(Order::Start).unwrap();
         table.run(1);
         end(&mut table);
         table.run(600);
@@ -812,7 +790,7 @@ fn a_seat_that_a_held_goodbye_keeps_out_is_no_no_show() {
         let spec = MatchSpec { start_timeout_s: 10, seat_bytes_per_s: 2048, ..spec(2) };
         let mut table = Table::waiting(spec);
         come(&mut table, 1);
-        table.order(Order::Start(needs())).unwrap();
+        table.order(Order::Start).unwrap();
         table.run(1);
         (1..=32).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
         table.act(1, goodbye);
@@ -830,13 +808,13 @@ fn a_seat_that_a_held_goodbye_keeps_out_is_no_no_show() {
 fn fork_of(parent: &Table) -> Table {
     let mut room = Room::new(parent.room.spec().clone(), true);
     room.register(Registration { policy: STRICT, ..Registration::default() }, None);
-    parent.turns.iter().for_each(|turn| room.preload(turn).unwrap());
+    parent.turns.iter().for_each(|turn| room.preload(turn, Format::NEWEST).unwrap());
     parent
         .room
         .archived_snapshots()
         .pop()
         .into_iter()
-        .for_each(|it| parent.format.scope(|| room.inherit(it)));
+        .for_each(|it| room.inherit(it, parent.format));
     room.finish_loading();
     Table::around(room, UploadPolicy::OnDemand)
 }
@@ -862,7 +840,7 @@ fn a_fork_that_is_started_now_leaves_a_loading_player_its_time() {
     come(&mut fork, 0);
     fork.sequencer.attach(fork.now, Seat(1));
     fork.run(700);
-    fork.order(Order::Start(needs())).unwrap();
+    fork.order(Order::Start).unwrap();
     fork.run(1);
     leave(&mut fork, 0);
     assert!(!fork.room.result().seats[1].no_show);

@@ -4,7 +4,6 @@ use crate::table::*;
 use ironfield_core_room::{Announcement, Order};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::Action;
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, SEATS_MAX, TURN_BYTES_MAX};
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{MatchSpec, Seat, SeatSet, TurnNumber};
@@ -63,9 +62,8 @@ fn seats_take_turns_when_the_backend_leaves_each_less_than_one_input() {
         let mut keys = 0..;
         for round in 0..2 {
             for key in keys.by_ref().take(20) {
-                let (needs, announcement) =
-                    (Needs::met_by(Format::NEWEST).unwrap(), Announcement::Input(vec![7; 1024]));
-                table.order(Order::Announce { needs, key, announcement, vacancy: None }).unwrap();
+                let announcement = Announcement::Input(vec![7; 1024]);
+                table.order(Order::Announce { key, announcement, vacancy: None }).unwrap();
             }
             for (seat, seq) in (0..SEATS_MAX).flat_map(|seat| (1..=12).map(move |seq| (seat, seq)))
             {

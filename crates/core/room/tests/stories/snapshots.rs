@@ -398,17 +398,16 @@ fn wrong_bytes_get_nowhere_and_their_sender_is_not_asked_again() {
 }
 
 #[test]
-fn an_upload_that_drips_is_given_up_and_the_asker_does_not_wait_for_it() {
+fn an_upload_that_drips_is_given_up_and_the_asker_gets_another_seats() {
     let mut table = uploading(2);
     let (dripper, turn) = table.asked[0];
     for offset in 0..16 {
         table.act(dripper, Action::Upload { turn, packed_len: 500, offset, bytes: &[0] });
         table.run(1);
-        assert_eq!(table.found.len(), usize::from(offset >= 8));
+        assert_eq!(table.found, []);
     }
     assert_ne!(upload(&mut table, STATE), dripper);
-    table.find_snapshot(NEWEST);
-    assert_eq!(table.found, [None, Some(600)]);
+    assert_eq!(table.found, [Some(600)]);
 }
 
 #[test]

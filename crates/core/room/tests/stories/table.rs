@@ -5,7 +5,7 @@ use ironfield_core_room::{
     check_snapshot,
 };
 use ironfield_protocol::client::{Action, SnapshotClaim};
-use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::registration::{Policy, Registration};
 use ironfield_protocol::turn::{Divergence, Event, Turn};
 use ironfield_protocol::upstream::StoredSnapshot;
@@ -42,7 +42,6 @@ pub struct Table {
     pub found: Vec<Option<TurnNumber>>,
     pub withdrawn: Vec<TurnNumber>,
     /// Whether the edge that asks for snapshots can be told to wait, as one of format 2 can.
-    pub can_wait: bool,
     pub archive: Vec<StoredSnapshot>,
     pub evidence: Vec<(EvidenceId, Evidence)>,
     pub asked_for_parts: Vec<(u8, TurnNumber)>,
@@ -72,7 +71,7 @@ impl Table {
     pub fn around(room: Room, policy: UploadPolicy) -> Table {
         Table {
             format: Format::NEWEST,
-            sequencer: Sequencer::new(&room, Time::ZERO, policy),
+            sequencer: Sequencer::new(&room, Time::ZERO, policy, Format::NEWEST),
             room,
             now: Time::ZERO,
             turns: Vec::new(),
@@ -88,7 +87,7 @@ impl Table {
             asked: Vec::new(),
             found: Vec::new(),
             withdrawn: Vec::new(),
-            can_wait: false,
+
             archive: Vec::new(),
             evidence: Vec::new(),
             asked_for_parts: Vec::new(),
@@ -119,6 +118,13 @@ impl Table {
         table
     }
 
+    /// Goes on in another format, as a leader does when its cell moves to one.
+    pub fn use_format(&mut self, format: Format) {
+        self.save_notes();
+        self.format = format;
+        self.sequencer.use_format(format);
+    }
+
     pub fn seat_everyone(&mut self) {
         (0..self.room.spec().seats).for_each(|seat| self.join(seat));
     }
@@ -143,12 +149,12 @@ impl Table {
     }
 
     pub fn say_outcome(&mut self, seat: u8, outcome: &[u8]) {
-        self.format.scope(|| self.sequencer.report_outcome(Seat(seat), outcome, false, None));
+        self.sequencer.report_outcome(Seat(seat), outcome, false, None);
     }
 
     /// Sends a dated `Leave`, and returns whether it stands.
     pub fn leave_after(&mut self, seat: u8, played: TurnNumber) -> bool {
-        self.format.scope(|| self.sequencer.leave_after(self.now, Seat(seat), played))
+        self.sequencer.leave_after(self.now, Seat(seat), played)
     }
 
     pub fn finish_with(&mut self, seat: u8, outcome: &[u8]) {
@@ -159,12 +165,10 @@ impl Table {
     /// Gives an official's order, and saves its record.
     pub fn order(&mut self, order: Order) -> Result<(), OrderError> {
         let mut record = Vec::new();
-        self.format.scope(|| {
-            if self.sequencer.obey(self.now, &order, &mut record)? {
-                assert_eq!(self.room.apply(&record), Ok(None));
-            }
-            Ok(())
-        })
+        if self.sequencer.obey(self.now, &order, &mut record)? {
+            assert_eq!(self.room.apply(&record, self.format), Ok(None));
+        }
+        Ok(())
     }
 
     /// Pauses the match for 600 s, as an official who has just read its status.
@@ -181,7 +185,7 @@ impl Table {
         let mut checkpoint = Vec::new();
         self.format.scope(|| frame::put_value(&mut checkpoint, &self.room));
         self.room = self.format.decode(&checkpoint).unwrap();
-        self.sequencer = Sequencer::new(&self.room, self.now, UploadPolicy::OnDemand);
+        self.sequencer = Sequencer::new(&self.room, self.now, UploadPolicy::OnDemand, self.format);
     }
 
     pub fn run(&mut self, ticks: u32) {
@@ -189,7 +193,7 @@ impl Table {
             self.now += self.room.spec().period();
             let mut record = Vec::new();
             let unix_s = EPOCH_S + (self.now - Time::ZERO).as_secs();
-            if self.format.scope(|| self.sequencer.close(self.now, unix_s, &mut record)) {
+            if self.sequencer.close(self.now, unix_s, &mut record) {
                 self.unsaved.push(record);
             }
             if !self.is_majority_lost {
@@ -206,7 +210,7 @@ impl Table {
     /// Saves the notes that would otherwise wait for the next tick, as a leader does for a welcome.
     pub fn save_notes(&mut self) {
         let mut record = Vec::new();
-        if self.format.scope(|| self.sequencer.write_notes(&mut record)) {
+        if self.sequencer.write_notes(&mut record) {
             self.save(&record);
         }
     }
@@ -217,7 +221,7 @@ impl Table {
     }
 
     fn save(&mut self, record: &[u8]) {
-        let Some(turn) = self.format.scope(|| self.room.apply(record)).unwrap() else { return };
+        let Some(turn) = self.room.apply(record, self.format).unwrap() else { return };
         self.turns.push(turn.to_vec());
         let turn = self.room.turns() - 1;
         if turn.is_multiple_of(self.room.spec().hash_every_turns) {
@@ -231,7 +235,7 @@ impl Table {
     }
 
     pub fn find_snapshot(&mut self, before: TurnNumber) {
-        self.sequencer.find_snapshot(self.now, &self.room, 0, self.can_wait, before);
+        self.sequencer.find_snapshot(self.now, &self.room, 0, before);
         self.perform_effects();
     }
 
@@ -245,12 +249,11 @@ impl Table {
                     self.dissenters = snapshot.map(|it| it.dissenters).unwrap_or_default();
                     self.found.push(snapshot.map(|stored| stored.header.claim.turn));
                 }
-                RoomEffect::StillFinding { .. } => assert!(self.can_wait),
+                RoomEffect::StillFinding { .. } => {}
                 RoomEffect::WriteToArchive(stored) => {
-                    let (needs, is_safe) =
-                        (Needs::met_by(self.format).unwrap(), !self.is_archive_down);
+                    let is_safe = !self.is_archive_down;
                     self.archive.extend(is_safe.then_some(stored));
-                    self.sequencer.snapshot_written(self.now, needs, stored.header, is_safe);
+                    self.sequencer.snapshot_written(self.now, stored.header, is_safe);
                 }
                 RoomEffect::ReadFromArchive { .. } if self.ignores_reads => {}
                 RoomEffect::ReadFromArchive { claim, .. } => {
@@ -263,9 +266,8 @@ impl Table {
                 }
                 RoomEffect::AskParts { seat, turn } => self.asked_for_parts.push((seat.0, turn)),
                 RoomEffect::ArchiveEvidence(id, evidence) => {
-                    let needs = Needs::met_by(self.format).unwrap();
                     self.evidence.extend((!self.is_archive_down).then_some((id, *evidence)));
-                    self.sequencer.evidence_archived(self.now, needs, id, !self.is_archive_down);
+                    self.sequencer.evidence_archived(self.now, id, !self.is_archive_down);
                 }
                 RoomEffect::Withdraw(it) => self.withdrawn.push(it.turn),
                 RoomEffect::Check { seat, header, packed } => {

@@ -12,7 +12,6 @@ use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_core_host::{Call, Health};
 use ironfield_protocol::api::{Decommission, DecommissionState, NodeState};
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{CellId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -93,12 +92,7 @@ pub struct Request {
 
 impl Rpc for Request {
     const NAME: &str = "decommission";
-    const SINCE: Format = Format(2);
     type Response = Decommission;
-
-    fn needs(&self) -> Format {
-        Self::SINCE
-    }
 
     async fn handle(self, node: &Node) -> Result<Decommission> {
         let Request { host, as_of } = self;
@@ -116,12 +110,8 @@ impl Rpc for Request {
                 "node {host} is a gateway, and leaves by itself when it is stopped"
             )));
         }
-        let format = Needs::met_by(node.membership.versions().in_use()).ok_or_else(|| {
-            nothing_changed(
-                "the cell still uses format 1; finish its upgrade, or use `give-up` and `remove`",
-            )
-        })?;
-        node.command_hosts(Call::Decommission(format, host), as_of).await?;
+
+        node.command_hosts(Call::Decommission(host), as_of).await?;
         ReadProgress(host).handle(node).await
     }
 }
@@ -132,7 +122,6 @@ pub struct ReadProgress(pub NodeId);
 
 impl Rpc for ReadProgress {
     const NAME: &str = "decommission-progress";
-    const SINCE: Format = Format(2);
     type Response = Decommission;
 
     async fn handle(self, node: &Node) -> Result<Decommission> {

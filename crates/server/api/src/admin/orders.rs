@@ -1,14 +1,11 @@
 //! Gives an operator's order to the hosts' cores, by the rule of [`OrderCase`].
 
-use super::{AdminCommand, LOOK_AGAIN_AFTER, SILENCE_NOTICED_WITHIN, in_doubt, nothing_changed};
+use super::{LOOK_AGAIN_AFTER, SILENCE_NOTICED_WITHIN, in_doubt, nothing_changed};
 use crate::cell::health::Evidence;
 use crate::rpc::leader::AtCore;
-use crate::rpc::members::ListMembers;
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, OrderAnswers, OrderCase, OrderFailure, Refusal};
-use ironfield_protocol::api::Cluster;
-use ironfield_protocol::format::Format;
-use ironfield_protocol::{CellId, NodeId};
+use ironfield_protocol::NodeId;
 use ironfield_server_membership::zones;
 use std::time::Instant;
 
@@ -23,29 +20,6 @@ impl From<OrderFailure> for Error {
 }
 
 impl Node {
-    /// Has a host of `cell` carry a command out, unless an older one might obey what it should refuse.
-    pub(crate) async fn command_cell(
-        &self,
-        cell: CellId,
-        command: AdminCommand,
-    ) -> Result<Cluster> {
-        let order = match command {
-            AdminCommand::AcceptLoss { host, .. } => Some(Call::AcceptLoss(host)),
-            AdminCommand::AcceptDamage { group, .. } => Some(Call::AcceptDamage(group)),
-            _ => None,
-        };
-        let is_upgraded =
-            cell == self.info.cell && self.membership.versions().in_use() > Format::FIRST;
-        if let Some(order) = order.filter(|_| !self.is_host_of(cell) && !is_upgraded) {
-            let members = self.call_cell(cell, &ListMembers).await?.into_iter().map(|it| it.info);
-            let evidence = Evidence::gather_from(self, members.collect()).await;
-            if let Some(why) = self.order_case(&order, &evidence).bar_to_forwarding() {
-                return Err(nothing_changed(format_args!("that was not passed on, since {why}")));
-            }
-        }
-        self.call_cell(cell, &command).await
-    }
-
     /// Gives an order that counts only if nothing has been decided since the version `as_of`.
     pub(crate) async fn command_hosts(&self, order: Call, as_of: u64) -> Result<()> {
         self.call_hosts(Call::AsOf(as_of, Box::new(order))).await
@@ -79,14 +53,12 @@ impl Node {
         let nodes = || evidence.reports.iter().map(|it| &it.status);
         let hosts = || nodes().map(|it| &it.info).filter(|it| it.peer_address.is_some());
         let has_zones = !zones::survivable(hosts()).is_empty();
-        let versions = || nodes().filter_map(|it| Some((it.info.id, it.version.as_ref()?)));
+
         OrderCase {
             order,
             hosts: hosts().map(|it| (it.id, zones::of(it).filter(|_| has_zones))).collect(),
             cores: evidence.cores().collect(),
             given_up: self.host.as_ref().map(|it| it.core.given_up()).unwrap_or_default(),
-            format: versions().map(|(_, it)| it.format_in_use).max().unwrap_or(Format::FIRST),
-            speaks: versions().map(|(id, it)| (id, it.newest_format)).collect(),
         }
     }
 

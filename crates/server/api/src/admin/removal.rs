@@ -10,7 +10,6 @@ use crate::rpc::members::RunOf;
 use crate::{Node, Result};
 use ironfield_core_host::{Obstacle, RemovalCase};
 use ironfield_protocol::api::ProblemCode;
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{GroupId, NodeId};
 use ironfield_server_archive::Testimony;
 use ironfield_server_membership::RunId;
@@ -47,14 +46,13 @@ pub async fn remove(node: &Node, id: NodeId, run: RunId) -> Result<()> {
 
 /// Takes a stopped host, whose removal has been decided, out of the archive's roster and the list of members.
 pub async fn forget(node: &Node, id: NodeId, run: RunId) -> Result<()> {
-    let is_recorded = node.membership.versions().in_use() > Format::FIRST;
-    if is_recorded && !Inquiry::hold(node, id).await.case().is_recorded() {
+    if !Inquiry::hold(node, id).await.case().is_recorded() {
         return Err(in_doubt(format_args!("not every host takes host {id} for removed")));
     }
     node.ensure_same_run(id, run).await?;
     node.host()?.archive.forget(id).await.map_err(failed)?;
     node.ensure_same_run(id, run).await?;
-    node.membership.update(|view| if is_recorded { view.forget(id) } else { view.remove(id) });
+    node.membership.update(|view| view.forget(id));
     tracing::info!(host = %id, "a host has been removed");
     Ok(())
 }
@@ -205,15 +203,12 @@ impl Inquiry {
         self.case().asked.len() <= 3
     }
 
-    /// Has the cell's register record the removal. Format 1 has no place for that.
+    /// Has the cell's register record the removal.
     pub async fn record(&self, node: &Node) -> Result<()> {
         // An `accept-loss` whose node died may have told only the hosts' cores.
         node.accept_lost_folder(self.id, false).await?;
-        let (case, format) = (self.case(), Needs::met_by(node.membership.versions().in_use()));
-        match format.filter(|_| !case.is_recorded()) {
-            Some(format) => node.call_hosts(case.call(format)).await,
-            None => Ok(()),
-        }
+        let case = self.case();
+        if case.is_recorded() { Ok(()) } else { node.call_hosts(case.call()).await }
     }
 }
 

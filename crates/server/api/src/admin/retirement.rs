@@ -209,7 +209,7 @@ impl Rpc for CouldInherit {
     type Response = bool;
 
     fn needs(&self) -> Format {
-        self.format.unwrap_or(Format::FIRST)
+        self.format.unwrap_or(Format::FLOOR)
     }
 
     async fn handle(self, node: &Node) -> Result<bool> {

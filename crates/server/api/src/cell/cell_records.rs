@@ -5,7 +5,6 @@ use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use futures_util::{StreamExt, stream};
 use ironfield_protocol::CellId;
-use ironfield_protocol::format::Format;
 use ironfield_server_membership::CellRecord;
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
@@ -84,7 +83,6 @@ pub struct HasVersions(Vec<(CellId, u64)>);
 
 impl Rpc for HasVersions {
     const NAME: &str = "has-records";
-    const SINCE: Format = Format(3);
     type Response = bool;
 
     async fn handle(self, node: &Node) -> Result<bool> {
@@ -102,7 +100,6 @@ pub struct TakeRecords(Vec<CellRecord>);
 
 impl Rpc for TakeRecords {
     const NAME: &str = "take-records";
-    const SINCE: Format = Format(3);
     type Response = ();
 
     async fn handle(self, node: &Node) -> Result<()> {
@@ -117,7 +114,6 @@ pub struct ReadRegistry;
 
 impl Rpc for ReadRegistry {
     const NAME: &str = "read-registry";
-    const SINCE: Format = Format(3);
     type Response = Vec<CellRecord>;
 
     async fn handle(self, node: &Node) -> Result<Vec<CellRecord>> {

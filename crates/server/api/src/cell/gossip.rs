@@ -27,7 +27,7 @@ impl Rpc for Gossip {
     const NAME: &str = "greet";
     type Response = GossipReply;
 
-    /// In format 1 a cell's record would pass for confirmed, and lack its regions.
+    /// A cell's record is passed on, so it must arrive whole.
     fn is_shown(&self) -> bool {
         true
     }

@@ -207,7 +207,7 @@ async fn metrics(State(node): Shared) -> String {
 
 #[test]
 fn layouts_are_as_recorded() {
-    ironfield_layout_test::check("api", |layouts| {
+    ironfield_layout_test::check_sent("api", |layouts| {
         rpcs().iter().for_each(|route| (route.add_layout)(layouts));
     });
 }

@@ -53,7 +53,7 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         async move |State(node): Shared, Id(id), Query(cell): Query<InCell>| {
             let cell = cell.or_own(&node);
             let as_of = node.call_cell(cell, &ReadVersion::Host(id)).await?;
-            node.command_cell(cell, command(id, as_of)).await.map(Reply)
+            node.call_cell(cell, &command(id, as_of)).await.map(Reply)
         }
     };
     let on_cell = |command: fn(u64) -> AdminCommand| {
@@ -149,7 +149,7 @@ async fn accept_damage(
 ) -> Result<impl IntoResponse> {
     let cell = cell.or_own(&node);
     let as_of = node.call_cell(cell, &ReadVersion::Group(group)).await?;
-    node.command_cell(cell, AdminCommand::AcceptDamage { group, as_of }).await.map(Reply)
+    node.call_cell(cell, &AdminCommand::AcceptDamage { group, as_of }).await.map(Reply)
 }
 
 #[derive(Deserialize)]
@@ -208,7 +208,6 @@ async fn resume(
     // The check goes on if the caller hangs up, so it takes the slot with it.
     let (log, _slot) = blocking(move || Ok((Recorded::check(file, turns, None)?, slot))).await?;
     let (players, making) = match log.heritage.players().map_err(Error::bad_request) {
-        Ok(players) if log.heritage.has_announcements => (players, Making::InFormat2),
         Ok(players) => (players, Making::Always),
         // An older node may have made the match for an earlier try.
         Err(why) if key.is_some() => (log.heritage.presumed_players(), Making::Never(why)),

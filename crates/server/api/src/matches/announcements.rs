@@ -8,7 +8,6 @@ use ironfield_core_host::{Announcement, Order, Reply, Vacancy};
 use ironfield_protocol::api::{
     AssignRequest, Assigned, InputRequest, InputSaved, MatchStatus, Phase,
 };
-use ironfield_protocol::format::Format;
 use ironfield_protocol::{MatchId, Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
 
@@ -18,16 +17,11 @@ pub struct Announce(MatchId, Order);
 
 impl Rpc for Announce {
     const NAME: &str = "announce";
-    const SINCE: Format = Format(2);
     type Response = (TurnNumber, MatchStatus);
-
-    fn needs(&self) -> Format {
-        Self::SINCE
-    }
 
     async fn handle(self, node: &Node) -> Result<Self::Response> {
         match at_leader(node, self.0, self.1).await? {
-            Reply::Announced(_, turn, status) => Ok((turn, *status)),
+            Reply::Announced(turn, status) => Ok((turn, *status)),
             _ => Err(unexpected()),
         }
     }
@@ -74,8 +68,8 @@ impl Node {
         announcement: Announcement,
         vacancy: Option<Vacancy>,
     ) -> Result<(TurnNumber, MatchStatus)> {
-        let (needs, key) = (self.needs_format_2()?, token_of(key, &None));
-        let order = Order::Announce { needs, key, announcement, vacancy };
+        let key = token_of(key, &None);
+        let order = Order::Announce { key, announcement, vacancy };
         self.call_cell(self.cell_to_read(id), &Announce(id, order)).await
     }
 }

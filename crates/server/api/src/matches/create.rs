@@ -16,8 +16,7 @@ use ironfield_core_host::{
     Call, CellState, Creation, KnownCell, LABEL_BYTES_MAX, NewMatch, Recipient, Refusal, Reply,
     Step,
 };
-use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase, ProblemCode};
-use ironfield_protocol::format::Format;
+use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase};
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, SeatSet, frame};
 use ironfield_server_membership::{Stage, View};
@@ -36,7 +35,7 @@ pub enum Loading {
 /// When a match is made, if no earlier request has made it.
 pub enum Making {
     Always,
-    InFormat2,
+
     Never(Error),
 }
 
@@ -112,11 +111,8 @@ impl Node {
         let known = self.known_cells(&view);
         let near = region_for(&wanted, &view, &known);
         let demand = Demand::Match { seats: wanted.spec.seats, turn_hz: wanted.spec.turn_hz };
-        let is_of_format_2 = wanted.spec.oldest_format() > Format::FIRST
-            || !wanted.registration.open_seats().is_empty();
-        let has_turns_of_format_2 = matches!(making, Making::InFormat2);
-        let mut admission =
-            Admission { demand, is_of_format_2, has_turns_of_format_2, decided: BTreeMap::new() };
+
+        let mut admission = Admission { demand, decided: BTreeMap::new() };
         let (mut creation, mut step) =
             Creation::begin(wanted, &known, near, clock::now(), &mut rng);
         // The cause of the latest refusal, if it did not come from a core. It tells a caller more.
@@ -283,10 +279,7 @@ fn no_key_group(cell: CellId, why: &Error) -> Error {
 /// The admission of one new match. Each cell is asked once, however often allocation is retried.
 struct Admission {
     demand: Demand,
-    /// Its leader would refuse it in format 1, and one of an old build would blame the request.
-    is_of_format_2: bool,
-    /// Its turns may be refused in format 1, once the match has been made. So the cell must vouch for its format.
-    has_turns_of_format_2: bool,
+
     decided: BTreeMap<CellId, Result<()>>,
 }
 
@@ -296,30 +289,11 @@ impl Admission {
             return decision.clone();
         }
         let decision = if *node.membership.view().stage(cell) == Stage::Open {
-            async {
-                self.check_format(node, cell).await?;
-                node.admit(cell, self.demand, RequestId::random()).await
-            }
-            .await
+            node.admit(cell, self.demand, RequestId::random()).await
         } else {
             Err(Error::overloaded(format_args!("cell {cell} is closed to new matches")))
         };
         self.decided.entry(cell).or_insert(decision).clone()
-    }
-
-    async fn check_format(&self, node: &Node, cell: CellId) -> Result<()> {
-        if !self.is_of_format_2 && !self.has_turns_of_format_2 {
-            return Ok(());
-        }
-        match node.call_cell(cell, &EnsureUpgraded).await {
-            Err(error) if error.code() == ProblemCode::Conflict => {
-                Err(Error::conflict(format_args!(
-                    "cell {cell} cannot take such a match until every node is upgraded and speaks format 2"
-                )))
-            }
-            Err(error) if self.has_turns_of_format_2 => Err(error),
-            _ => Ok(()),
-        }
     }
 }
 

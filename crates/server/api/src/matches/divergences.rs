@@ -10,7 +10,6 @@ use futures_util::future::{try_join, try_join_all};
 use ironfield_core_host::{Call, Evidence, EvidenceId, EvidenceTask};
 use ironfield_protocol::api::{DivergenceReport, Postmortem, Side, SideReport, SideState};
 use ironfield_protocol::client::SnapshotClaim;
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{MatchId, StateHash, TurnNumber};
 use ironfield_server_archive::{Attached, Attachment, Blob, Lookup, streaming};
 use ironfield_server_host::EvidenceJob;
@@ -55,8 +54,7 @@ impl Node {
             tokio::time::sleep(DECLARE_WITHIN).await;
             if let Some(has_some) = host.archive.has_set_aside()
                 && declared != Some(has_some)
-                && let Some(needs) = Needs::met_by(self.membership.versions().in_use())
-                && host.core.call(Call::NoteEvidence(needs, has_some)).await.is_ok()
+                && host.core.call(Call::NoteEvidence(has_some)).await.is_ok()
             {
                 declared = Some(has_some);
             }
@@ -157,7 +155,6 @@ pub struct GetAttachment(MatchId, Attachment);
 
 impl Transfer for GetAttachment {
     const NAME: &str = "get-attachment";
-    const SINCE: Format = Format(2);
 
     async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
         match node.host()?.archive.find_attachment(node, self.0, self.1).await.map_err(failed)? {

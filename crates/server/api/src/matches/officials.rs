@@ -13,7 +13,6 @@ use ironfield_core_host::{Call, Order, OrderError, Refusal, Reply};
 use ironfield_protocol::api::{
     EndPauseRequest, MatchStatus, PauseRequest, Phase, ReissueRequest, Reissued, RemoveRequest,
 };
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::{Digest, MatchId, PassGeneration, Seat, frame};
 use serde::{Deserialize, Serialize};
 
@@ -38,9 +37,9 @@ impl Rpc for Officiate {
 pub async fn at_leader(node: &Node, id: MatchId, order: Order) -> Result<Reply> {
     match AtLeader(Call::Officiate(id, order)).handle(node).await? {
         // Its replicas have forgotten it, but the archive may still know that it is over.
-        Err(
-            Refusal::NoSuchMatch | Refusal::NoTrace(_) | Refusal::Sealed(_) | Refusal::MayBeLost(_),
-        ) => Inspect(id).handle(node).await.and(Err(Refusal::Archived.into())),
+        Err(Refusal::NoSuchMatch | Refusal::NoTrace(_) | Refusal::Sealed | Refusal::MayBeLost) => {
+            Inspect(id).handle(node).await.and(Err(Refusal::Archived.into()))
+        }
         answer => Ok(answer?),
     }
 }
@@ -48,14 +47,7 @@ pub async fn at_leader(node: &Node, id: MatchId, order: Order) -> Result<Reply> 
 impl Node {
     pub(crate) async fn start_now(&self, id: MatchId) -> Result<MatchStatus> {
         self.status_past(id, &[Phase::Loading]).await?;
-        self.officiate(id, Order::Start(self.needs_format_2()?)).await
-    }
-
-    /// Lets this node name an order of format 2. The match's leader checks that its cell uses that.
-    pub(crate) fn needs_format_2(&self) -> Result<Needs<2>> {
-        Needs::met_by(self.membership.versions().newest()).ok_or_else(|| {
-            Error::conflict("that cannot be done while this node is kept to format 1")
-        })
+        self.officiate(id, Order::Start).await
     }
 
     pub(crate) async fn pause(&self, id: MatchId, request: PauseRequest) -> Result<MatchStatus> {

@@ -126,7 +126,7 @@ impl Transfer for Download {
         loop {
             let answer = ask_leader().await;
             // That is the leader's own word, so there is no failover to wait out.
-            let is_settled = matches!(answer, Ok(Err(Refusal::MayBeLost(_))));
+            let is_settled = matches!(answer, Ok(Err(Refusal::MayBeLost)));
             let otherwise = match from_replicas(node, answer).await {
                 Err(error) if error.code() != ProblemCode::Conflict => error,
                 final_answer => return final_answer,

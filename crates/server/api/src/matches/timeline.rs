@@ -11,7 +11,7 @@ use ironfield_core_host::timeline::data::{SeatTimeline, Timeline};
 use ironfield_core_host::timeline::note::Wait;
 use ironfield_core_host::timeline::survey::{Answer, Survey};
 use ironfield_core_host::{Call, Refusal, Reply};
-use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{MatchId, NodeInfo};
 use ironfield_server_archive::{Attachment, Attachments, Lookup};
 use serde::{Deserialize, Serialize};
@@ -30,7 +30,6 @@ pub struct ReadTimeline(pub MatchId);
 
 impl Rpc for ReadTimeline {
     const NAME: &str = "timeline";
-    const SINCE: Format = Format(2);
     type Response = (Timeline, Option<u64>);
 
     async fn handle(self, node: &Node) -> Result<Self::Response> {
@@ -54,13 +53,10 @@ impl Rpc for ReadTimeline {
 
 impl Node {
     async fn copy_of_timeline(&self, host: &NodeInfo, id: MatchId) -> Result<Answer> {
-        let Some(needs) = Needs::met_by(self.version().format_in_use) else {
-            return Ok(Answer::NoCopy);
-        };
-        let call = AtCore(Call::Timeline(needs, id));
+        let call = AtCore(Call::Timeline(id));
         let answer = tokio::time::timeout(COPY_TIMEOUT, self.call_core(host, &call)).await;
         match answer.map_err(Error::unavailable)?? {
-            Ok(Reply::Timeline(_, copy)) => Ok(Answer::Copy(copy)),
+            Ok(Reply::Timeline(copy)) => Ok(Answer::Copy(copy)),
             Ok(_) => Err(unexpected()),
             Err(Refusal::NoSuchMatch) => Ok(Answer::NoCopy),
             Err(Refusal::Archived) => Ok(Answer::Released),
@@ -89,10 +85,6 @@ impl Node {
             Lookup::Absent => {
                 if is_released || Inspect(id).handle(self).await?.replicas.is_empty() {
                     Err(Error::not_found("the match's timeline was not kept"))
-                } else if self.version().format_in_use == Format::FIRST {
-                    Err(Error::conflict(
-                        "no timeline can be read until every node of the cell is upgraded and it uses format 2",
-                    ))
                 } else {
                     Err(Error::unavailable("the match's replicas are starting"))
                 }

@@ -134,7 +134,7 @@ impl Rpc for AtLeader {
 
 fn match_of(call: &Call) -> Option<MatchId> {
     match *call {
-        Call::Create { id, .. } | Call::Preload { id, .. } | Call::Save(_, id, _) => Some(id),
+        Call::Create { id, .. } | Call::Preload { id, .. } | Call::Save(id, _) => Some(id),
         Call::Officiate(id, _) | Call::Inspect(id) | Call::End(id) | Call::Recording(id) => {
             Some(id)
         }

@@ -24,12 +24,12 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// A request that sends a file, gets one back, or both. Every transfer is safe to repeat.
 pub trait Transfer: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
-    /// Its name in the URL. A request is sent in the oldest format that can say it, whatever the other
+    /// Its name in the URL. A request is sent in the oldest running format that can say it, whatever the other
     /// node speaks. So it may gain a variant, but needs a new name for any other change.
     const NAME: &str;
     /// The format that added this transfer. The test of layouts leaves it out of earlier ones.
     #[cfg_attr(not(test), expect(dead_code))]
-    const SINCE: Format = Format::FIRST;
+    const SINCE: Format = Format::FLOOR;
 
     /// Whether the file that comes back may take the caller's reserve of disk space.
     fn may_use_reserve(&self) -> bool {
@@ -110,7 +110,7 @@ impl Node {
         sent: Option<Blob>,
     ) -> Result<Option<Blob>> {
         let url = &to.url;
-        let encoded = Format::all().find_map(|format| format.try_tagged(request).ok());
+        let encoded = Format::runnable().find_map(|format| format.try_tagged(request).ok());
         let path = path::<T>() + &BASE64.encode(encoded.expect("the newest format says anything"));
         let stream = |blob| reqwest::Body::wrap_stream(streaming::chunks(blob));
         let exchange = async {

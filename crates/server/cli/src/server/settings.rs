@@ -68,9 +68,9 @@ impl NodeArgs {
         );
         let is_rehearsal = self.format_max() == Format::REHEARSAL && self.fault_socket.is_some();
         ensure!(
-            is_rehearsal || Format::all().any(|format| format == self.format_max()),
+            is_rehearsal || Format::runnable().any(|format| format == self.format_max()),
             "--format-max must be from {} to {}",
-            Format::FIRST,
+            Format::FLOOR,
             Format::NEWEST
         );
         for (at, peer) in self.peer.iter().enumerate() {

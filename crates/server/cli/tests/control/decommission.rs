@@ -312,14 +312,6 @@ fn await_obstacle(lab: &Lab, host: u32, reason: &str) {
 }
 
 #[test]
-fn a_running_host_is_kept_for_its_evidence_in_format_2() {
-    let (mut lab, _s3, state) = leaving_with_evidence(Format(2), &[4]);
-    std::fs::remove_dir(&state).unwrap();
-    lab.await_error(4, "has been removed");
-    assert!(state.is_file());
-}
-
-#[test]
 fn a_leaving_host_with_evidence_is_not_removed_while_it_restarts() {
     let (mut lab, _s3, state) = leaving_with_evidence(Format::NEWEST, &[4, 5]);
     for host in [4, 5] {

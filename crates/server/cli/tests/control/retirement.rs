@@ -200,45 +200,6 @@ fn a_cell_is_not_closed_while_a_group_may_be_gone_without_a_trace() {
 }
 
 #[test]
-fn a_cell_that_is_kept_to_format_1_does_not_confirm_itself() {
-    let mut lab = Lab::new(false);
-    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
-    let _etcd = start_etcd(&lab, "etcd", ports);
-    for id in [11, 12, 13] {
-        lab.plan(id, "host", &format!("--etcd http://{} --cell 1 --format-max=1", ports[0]));
-        lab.start(id);
-    }
-    // It has the cell's record only from the hosts.
-    lab.plan(14, "gateway", &format!("{} --cell 1 --format-max=1", lab.as_peer(11)));
-    lab.start(14);
-    let create = |node| lab.api(node).try_send("POST /v1/matches", Some("key"), b"{}".into());
-    for node in [11, 12, 13, 14] {
-        until("it asks for `admin init`", || {
-            let answer = create(node)?;
-            assert_eq!(answer.status, 503, "node {node} takes the cell for confirmed");
-            String::from_utf8_lossy(&answer.body).contains("lists only new cells").then_some(())
-        });
-    }
-    lab.await_members(14, 4);
-    assert_eq!(until("an answer", || create(14)).status, 503, "the cell has confirmed itself");
-    init(&lab, 11);
-    until("the key is taken", || create(14).filter(|it| it.status < 300));
-}
-
-#[test]
-fn a_node_that_is_kept_to_format_1_shows_all_of_another_cells_status() {
-    let (lab, _etcd) = two_cells("--format-max=1");
-    let (kept, own) = (lab.api(11), lab.api(21));
-    let id = own.create("suspended", json!({ "cell": 2 })).status.id;
-    for verb in ["start", "suspend"] {
-        let path = format!("/v1/matches/{id}/{verb}");
-        until(verb, || (own.post(&path, json!({})).status == 200).then_some(()));
-    }
-    assert!(kept.status_once(id, |_| true).suspended, "the suspension is denied");
-    assert!(kept.create("suspended", json!({ "cell": 2 })).status.suspended, "a retry denies it");
-}
-
-#[test]
 fn two_cells_that_are_closed_at_once_leave_one_open() {
     let ((lab, _etcd), start) = (two_cells(""), std::sync::Barrier::new(2));
     let order = |method: &str, cell: u32| {
@@ -255,29 +216,6 @@ fn two_cells_that_are_closed_at_once_leave_one_open() {
         to_both("POST");
         assert_ne!(to_both("DELETE"), [200, 200], "both were closed");
     }
-}
-
-#[test]
-fn a_node_that_is_kept_to_format_1_shows_the_cut_offs_in_another_cells_feed() {
-    let (mut lab, _etcd) = two_cells("--format-max=1");
-    await_format(&lab, LEAVING.into_iter(), Format::NEWEST);
-    let body = json!({ "cell": 2, "spec": { "start_timeout_s": 0 } });
-    let id = lab.api(21).create("cut off", body).status.id;
-    lab.api(21).status_once(id, |it| it.room.turns > 20);
-    [22, 23].into_iter().for_each(|host| lab.kill(host));
-    for host in [22, 23] {
-        std::fs::remove_dir_all(lab.path(&format!("data-{host}"))).unwrap();
-        lab.start(host);
-    }
-    let first_page_has_it = |node| {
-        let page: FeedPage = lab.api(node).try_get("/v1/feed?cell=2&cut_off=true")?;
-        Some(page.events.iter().any(|it| matches!(it, FeedEvent::CutOff { .. })))
-    };
-    until("its own cell tells of the cut-off", || {
-        lab.run(21, "admin accept-damage --all --yes");
-        first_page_has_it(21)?.then_some(())
-    });
-    assert!(until("a page", || first_page_has_it(11)), "the cut-off is skipped");
 }
 
 #[test]
@@ -308,7 +246,7 @@ fn the_retry_of_an_interrupted_create_puts_no_match_in_a_cell_that_was_found_emp
 
 #[test]
 fn a_cell_is_not_retired_to_an_heir_that_does_not_speak_its_format() {
-    let (mut lab, _etcd) = two_cells("--archive archive --format-max=2");
+    let (mut lab, _etcd) = two_cells("--archive archive --format-max=3");
     await_format(&lab, LEAVING.into_iter(), Format::NEWEST);
     until("it names the upgrade", || {
         let output = lab.run(21, "admin close-cell 2");
@@ -317,7 +255,7 @@ fn a_cell_is_not_retired_to_an_heir_that_does_not_speak_its_format() {
     });
     for id in [11, 12, 13] {
         lab.kill(id);
-        lab.server(id).arguments.retain(|it| it != "--format-max=2");
+        lab.server(id).arguments.retain(|it| it != "--format-max=3");
         lab.start(id);
     }
     close_and_stop(&mut lab);

@@ -314,19 +314,6 @@ fn a_bad_request_to_fork_or_suspend_names_its_field_and_changes_nothing() {
 }
 
 #[test]
-fn nothing_is_suspended_or_forked_before_the_upgrade_is_final() {
-    let lab = Lab::new(false).with_unwell_hosts(["", "", "--format-max=1 --avoid-leading"]);
-    let api = lab.api(1);
-    let id = api.create_running("old");
-    api.status_once(id, |it| it.room.turns > 0);
-    for verb in ["suspend", "save", "fork"] {
-        assert_refused(post(&api, id, verb, None, json!({})), 409, "format 2");
-    }
-    assert_refused(api.call(&format!("GET /v1/matches/{id}/forks")), 409, "format 2");
-    assert_eq!(api.status_once(id, |_| true).room.phase, Phase::Playing);
-}
-
-#[test]
 fn a_forks_retry_gets_the_first_answer_whatever_has_become_of_the_parents_seats() {
     let lab = Lab::new(false).with_cell("");
     let api = lab.api(1);
@@ -389,13 +376,11 @@ fn assert_upload_refused(api: &Api, write: fn(&mut TurnWriter), status: u16, wor
 
 #[test]
 fn a_replay_whose_turns_are_refused_leaves_no_match() {
-    let lab = Lab::new(false).with_unwell_hosts(["", "", "--format-max=1 --avoid-leading"]);
+    let lab = Lab::new(false).with_cell("");
     let out_of_order = |turn: &mut TurnWriter| {
         [2, 1].into_iter().for_each(|seq| turn.input(Input { seat: Seat(0), seq, payload: b"" }));
     };
     assert_upload_refused(&lab.api(1), out_of_order, 400, "out of order");
-    let too_new = |turn: &mut TurnWriter| turn.event(Event::BackendInput { payload: vec![] });
-    assert_upload_refused(&lab.api(1), too_new, 409, "format 2");
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! A timeline is never denied while its match is live.
 
 use crate::lab::{Lab, until};
-use ironfield_protocol::api::ProblemCode;
 use serde_json::json;
 
 #[test]
@@ -22,13 +21,4 @@ fn a_live_matchs_timeline_is_not_denied_while_its_hosts_restart() {
         (1..=3).for_each(|host| lab.start(host));
         assert_eq!(asker.join().unwrap(), 200);
     }
-}
-
-#[test]
-fn a_cell_in_format_1_says_why_a_live_match_has_no_timeline() {
-    let lab = Lab::new(false).with_cell("--format-max=1");
-    let api = lab.api(1);
-    let id = api.create_running("old");
-    let answer = api.call(&format!("GET /v1/matches/{id}/timeline"));
-    answer.assert_refused(409, ProblemCode::Conflict, "format 2");
 }

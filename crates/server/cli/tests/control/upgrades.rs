@@ -1,7 +1,7 @@
 //! An upgrade on real processes. The newer build is this one, speaking the rehearsal's format.
 
-use crate::lab::{Lab, text, until};
-use ironfield_protocol::api::{NodeStatus, NodeVersion, ProblemCode};
+use crate::lab::{Lab, until};
+use ironfield_protocol::api::{NodeStatus, NodeVersion};
 use ironfield_protocol::format::Format;
 use std::collections::BTreeMap;
 use std::fs;
@@ -110,83 +110,8 @@ fn data_from_before_formats_had_numbers_is_refused_untouched() {
 }
 
 #[test]
-fn orders_of_format_2_get_a_409_though_the_leader_is_too_old_to_read_them() {
-    let old = "--format-max=1";
-    let lab = Lab::new(false).with_unwell_hosts(["--avoid-leading", old, old]);
-    let api = lab.api(1);
-    let id = api.create_running("old");
-    api.status_once(id, |it| it.leader.is_some_and(|host| host.0 != 1));
-    let orders = [
-        ("start", serde_json::json!({})),
-        ("inputs", serde_json::json!({ "payload": "00" })),
-        ("seats/0/assign", serde_json::json!({ "player": "ann" })),
-    ];
-    for (verb, body) in orders {
-        let path = format!("/v1/matches/{id}/{verb}");
-        assert_eq!(api.post(&path, body).status, 409, "no 409 for {verb}");
-    }
-}
-
-/// Hosts of format 1, and a gateway that has been upgraded.
-fn old_hosts_and_a_new_gateway() -> Lab {
-    let mut lab = Lab::new(false).with_cell("--format-max=1");
-    lab.plan(GATEWAY, "gateway", &lab.as_peer(1));
-    lab.start(GATEWAY);
-    lab.await_members(GATEWAY, 4);
-    lab
-}
-
-/// These hosts would refuse too, unlike a real build of format 1. So the words must be the gateway's own.
-#[test]
-fn no_acceptance_of_a_loss_is_forwarded_to_a_host_of_format_1() {
-    let lab = old_hosts_and_a_new_gateway();
-    let api = lab.api(GATEWAY);
-    let group = api.create_running("old").group();
-    for order in ["nodes/3/accept-loss".to_owned(), format!("groups/{group}/accept-damage")] {
-        let answer = api.call(&format!("POST /v1/{order}"));
-        answer.assert_refused(409, ProblemCode::Conflict, "was not passed on");
-    }
-}
-
-/// A real build of format 2 would tell host 3 before it refused. So the words must be the gateway's own.
-#[test]
-fn a_host_of_format_2_is_passed_an_acceptance_of_a_loss_only_once_none_of_format_1_runs() {
-    let hosts = ["--format-max=2", "--format-max=2", "--format-max=1"];
-    let mut lab = Lab::new(false).with_hosts(hosts);
-    lab.plan(GATEWAY, "gateway", &lab.as_peer(1));
-    lab.start(GATEWAY);
-    [1, 2, 3, GATEWAY].into_iter().for_each(|id| lab.await_members(id, 4));
-    // A report may be late, and the order is then refused because host 3 runs.
-    until("the gateway refuses", || {
-        let answer = text(&lab.run(GATEWAY, "admin accept-loss 3"));
-        answer.contains("was not passed on, since the cell still uses format 1").then_some(())
-    });
-
-    lab.kill(3);
-    until("the loss is accepted", || {
-        text(&lab.run(GATEWAY, "admin accept-loss 3")).contains("already accepted").then_some(())
-    });
-}
-
-/// A real leader of format 1 would call these requests bad, so they must be refused before one is asked.
-#[test]
-fn a_match_of_format_2_is_refused_before_it_is_placed_in_an_older_cell() {
-    let lab = old_hosts_and_a_new_gateway();
-    for body in [
-        serde_json::json!({ "spec": { "seats": 1 } }),
-        serde_json::json!({ "spec": { "seats": 12 } }),
-        serde_json::json!({ "spec": { "seats": 2 }, "players": ["ann", null] }),
-    ] {
-        for node in [1, GATEWAY] {
-            let answer = lab.api(node).post("/v1/matches", body.clone());
-            answer.assert_refused(409, ProblemCode::Conflict, "cannot take such a match");
-        }
-    }
-}
-
-#[test]
-fn hosts_that_are_kept_to_format_1_give_the_same_replay() {
-    let lab = Lab::new(false).with_cell("--format-max=1");
+fn hosts_that_are_kept_to_format_3_give_the_same_replay() {
+    let lab = Lab::new(false).with_cell("--format-max=3");
     let api = lab.api(1);
     let spec = serde_json::json!({
         "seats": 3, "turn_hz": 50, "start_timeout_s": 0, "snapshot_every_turns": 20

@@ -163,11 +163,10 @@ impl Published {
         (is_due && !me.removed).then(|| me.clone())
     }
 
-    /// Takes out the entries of removed nodes, and returns their ids. A node of format 1 would write a
-    /// tombstone back, so those stay while it `keeps_tombstones`.
-    pub fn take_removed(&mut self, view: &View, keeps_tombstones: bool) -> Vec<NodeId> {
+    /// Takes out the entries of removed nodes, and returns their ids.
+    pub fn take_removed(&mut self, view: &View) -> Vec<NodeId> {
         let is_removed = |&id: &NodeId, it: &mut Genuine<Entry>| match view.entry(id) {
-            Some(known) => known.removed && !(it.record.removed && keeps_tombstones),
+            Some(known) => known.removed,
             None => view.is_forgotten(&it.record),
         };
         self.entries.extract_if(.., is_removed).map(|(id, _)| id).collect()

@@ -5,12 +5,22 @@ use super::connection::{Connection, Control, Hello, Incoming, Remote};
 use super::{PeerEvent, Purpose};
 use ironfield_prefetch::GROUP;
 use ironfield_protocol::Identity;
+use ironfield_protocol::format::Format;
 use ironfield_server_membership::{Membership, Rejection};
 use std::io;
 
 /// This node's hello to the node `to`, for a connection with this purpose.
-pub(super) fn hello(membership: &Membership, purpose: Purpose, to: Identity) -> Control {
-    let (in_use, newest) = (membership.versions().in_use(), membership.versions().newest());
+fn hello(membership: &Membership, purpose: Purpose, to: Identity) -> Control {
+    hello_in(membership.versions().in_use(), membership, purpose, to)
+}
+
+/// The hello that opens a connection, before the other end has said what it speaks.
+pub(super) fn first_hello(membership: &Membership, purpose: Purpose, to: Identity) -> Control {
+    hello_in(membership.versions().for_a_stranger(), membership, purpose, to)
+}
+
+fn hello_in(in_use: Format, membership: &Membership, purpose: Purpose, to: Identity) -> Control {
+    let newest = membership.versions().newest();
     let from = membership.view().me().clone();
     Control::Hello(Box::new(Hello { in_use, newest, purpose, from, to }))
 }
@@ -96,6 +106,11 @@ fn check_formats(
 /// Accepts or refuses the other end's hello.
 fn admit(connection: &mut Connection, membership: &Membership, theirs: &Hello) -> io::Result<()> {
     let (me, node, purpose) = (membership.me(), &theirs.from.info, theirs.purpose);
+    if let Err(why) = theirs.newest.check_floor() {
+        let why = format!("node {} is too old: {why}", node.id);
+        tracing::error!("{why}");
+        return refuse(connection, membership.view().reject(why));
+    }
     let verdict = match connection.meant {
         Some(meant) => membership.admit_callee(&theirs.from, meant),
         None if node.cell != me.cell && purpose != Purpose::Edge => {

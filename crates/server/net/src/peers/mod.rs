@@ -584,8 +584,11 @@ impl PeerConnections {
         for (&remote, dialer) in &mut dialers {
             match dialer.poll(now).map(|tcp| self.add(now, tcp?, Some(remote))) {
                 Some(Ok(id)) => {
-                    let hello =
-                        handshake::hello(&self.config.membership, remote.purpose, dialer.meant);
+                    let hello = handshake::first_hello(
+                        &self.config.membership,
+                        remote.purpose,
+                        dialer.meant,
+                    );
                     let connection = &mut self.connections[id.slot()];
                     connection.send_control(&hello);
                     connection.handshake_timeout = dialer.handshake_timeout();

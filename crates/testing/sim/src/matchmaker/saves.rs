@@ -5,7 +5,6 @@ use crate::oracle::Inheritance;
 use crate::sim::{Sim, World};
 use ironfield_core_host::{Call, Reply, SaveCall};
 use ironfield_protocol::api::{MatchStatus, Phase};
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::{MatchId, SeatSet, Time, TurnNumber};
 
@@ -27,7 +26,7 @@ impl Saving {
 }
 
 pub(super) fn save_call(id: MatchId, call: SaveCall) -> Call {
-    Call::Save(Needs::met_by(Format::NEWEST).expect("this build speaks format 2"), id, call)
+    Call::Save(id, call)
 }
 
 impl Matchmaker {

@@ -5,7 +5,6 @@ use crate::bot::Behaviour;
 use crate::scenario::Scenario;
 use ironfield_core_host::{Evidence, EvidenceId, EvidenceKind, EvidenceTask};
 use ironfield_core_room::check_snapshot;
-use ironfield_protocol::format::Format;
 use ironfield_protocol::{Agreement, MatchId, Seat, SeatSet, StateHash, Time, TurnNumber};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -21,23 +20,17 @@ pub struct Postmortems {
     archived: BTreeSet<(MatchId, EvidenceId)>,
     /// The seat of the first match whose game has a bug, and when the faults end.
     planted: Option<(Seat, Time)>,
-    /// When the cell first used a format that has postmortems.
-    left_format_1_at: Option<Time>,
 }
 
 impl Oracle {
     pub fn expect_postmortem(&mut self, scenario: &Scenario) {
-        if scenario.has_desync && scenario.config.format_max > Format::FIRST {
+        if scenario.has_desync {
             let plan = &scenario.matches[0];
             let seat = plan.players.iter().position(|&it| it == Behaviour::Diverging);
             let seat = seat.filter(|_| plan.steps.is_empty());
             self.postmortems.planted =
                 seat.map(|it| (Seat(it as u8), Time::ZERO + scenario.heal_at));
         }
-    }
-
-    pub fn on_newer_format(&mut self) {
-        self.postmortems.left_format_1_at.get_or_insert(self.now);
     }
 
     pub fn on_parts(
@@ -103,14 +96,12 @@ impl Oracle {
         if !had_time || !model.is_archived || self.may_have_forgotten(0) {
             return Ok(());
         }
-        let was_too_soon =
-            self.postmortems.left_format_1_at.is_none_or(|at| model.closed(told) < at);
-        let promise = if was_too_soon { super::FOUNDED_IN_FORMAT_1 } else { "evidence" };
+
         for report in model.reports.iter().filter(|it| it.turn == turn) {
             for kind in [EvidenceKind::Parts, EvidenceKind::State] {
                 let wanted = EvidenceId { turn, side: report.hash, kind };
                 let is_there = self.postmortems.archived.contains(&(id, wanted));
-                require(promise, is_there, || format!("{wanted:?} is not in the archive"))?;
+                require("evidence", is_there, || format!("{wanted:?} is not in the archive"))?;
             }
         }
         let last = model.reports.iter().filter(|it| it.seat == seat).max_by_key(|it| it.turn);

@@ -38,11 +38,8 @@ impl Oracle {
     }
 
     /// Whether a key group may have lost a key that was tied at that time, so that a retry makes a second match.
-    pub fn may_have_lost_key(&self, tied_at: Time, do_seals_keep_keys: bool) -> bool {
-        self.raft.key_groups.iter().any(|&group| {
-            self.may_have_lost(group, tied_at)
-                || !do_seals_keep_keys && self.causes.given_up.contains(&group)
-        })
+    pub fn may_have_lost_key(&self, tied_at: Time) -> bool {
+        self.raft.key_groups.iter().any(|&group| self.may_have_lost(group, tied_at))
     }
 
     /// When this match's hash reports may have been lost, with log entries or with their segments.

@@ -93,8 +93,7 @@ impl Cluster {
     fn introduce(&mut self, asking: &KeyRequest, other: CellId) {
         let answer = self.answer(other, &Call::FindKey(asking.clone()));
         if let Ok(Reply::NoKey(OtherKeys::HasNone, _)) = answer {
-            let needs = ironfield_protocol::format::Needs::met_by(Format::NEWEST).unwrap();
-            self.answer(asking.home, &Call::Clear(needs, asking.clone(), [other].into())).ok();
+            self.answer(asking.home, &Call::Clear(asking.clone(), [other].into())).ok();
         }
     }
 
@@ -120,7 +119,7 @@ impl Cluster {
         let keys = self.keys.get_mut(&cell).filter(|_| !self.dead.contains(&cell));
         let (keys, now_s) = (keys.ok_or(Refusal::Unavailable)?, self.now_s);
         let format = if self.in_format_1.contains(&cell) { Format::FIRST } else { Format::NEWEST };
-        format.scope(|| match call {
+        match call {
             Call::Place if self.full.contains(&cell) || self.list[&cell].1 == CellState::Closed => {
                 Err(Refusal::Full)
             }
@@ -129,22 +128,24 @@ impl Cluster {
                 self.ids_given += 1;
                 Ok(Reply::Id(MatchId::new(cell, GroupId([0; 6]), self.ids_given)))
             }
-            &Call::Claim { key, request, candidate } => keys.claim(key, request, candidate, now_s),
+            &Call::Claim { key, request, candidate } => {
+                keys.claim(key, request, candidate, now_s, format)
+            }
             Call::ClaimAtHome { asking, candidate, asked } => {
-                keys.claim_in_order(asking, *candidate, asked, now_s)
+                keys.claim_in_order(asking, *candidate, asked, now_s, format)
             }
             Call::FindKey(asking) => {
                 self.searches += u32::from(cell != asking.home);
-                keys.search(asking, now_s)
+                keys.search(asking, now_s, format)
             }
-            Call::Clear(_, asking, cells) => Ok(keys.clear(asking, cells, now_s)),
+            Call::Clear(asking, cells) => Ok(keys.clear(asking, cells, now_s, format)),
             Call::Create { id, label, .. } => {
                 self.matches.entry(label.clone()).or_default().insert(*id);
                 // This answer names the match too, and needs no status to be made up.
                 Err(Refusal::Archived)
             }
             _ => panic!("{call:?} is no part of a creation"),
-        })
+        }
     }
 
     fn run(&mut self, wanted: NewMatch, near: &str) -> Option<MatchId> {
@@ -395,19 +396,4 @@ fn no_key_has_two_matches_however_tries_and_changes_interleave() {
         made += cluster.matches.len() as u64;
     }
     assert!(made > 5 * seeds, "only {made} keys made a match");
-}
-
-#[test]
-#[should_panic(expected = "a second match")]
-fn a_key_that_a_build_of_format_1_tied_outlives_its_home() {
-    let mut cluster = Cluster::of(3);
-    cluster.introduce_all();
-    let (key, order) = (digest(0), cluster.order(0));
-    let candidate = MatchId::new(order[2], GroupId([0; 6]), 0);
-    // Such a build skips the cells between a key's home and its match.
-    for cell in [order[0], order[2]] {
-        cluster.answer(cell, &Call::Claim { key, request: key, candidate }).unwrap();
-    }
-    cluster.set(order[0].0, CellState::Retired);
-    assert_eq!(cluster.create(0..1), [candidate], "a second match");
 }

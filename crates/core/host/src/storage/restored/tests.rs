@@ -305,9 +305,9 @@ fn segments_are_noted_and_a_format_that_is_too_new_is_refused() {
     let (mut restored, id) =
         (Restored::default(), SegmentId { group: GROUP, number: Default::default() });
     restored.segment(id);
-    assert!(restored.segments.contains(&id) && restored.check(Format::FIRST).is_ok());
+    assert!(restored.segments.contains(&id) && restored.check(Format::FLOOR).is_ok());
     restored.adopted(Format::REHEARSAL);
-    assert!(restored.check(Format::FIRST).is_err());
+    assert!(restored.check(Format::FLOOR).is_err());
 }
 
 /// Without it the host would pass for a voter that had never saved anything.

@@ -7,7 +7,6 @@ use crate::{Node, Result};
 use futures_util::future::{join_all, try_join};
 use ironfield_protocol::CellId;
 use ironfield_protocol::api::{CellSummary, Cells};
-use ironfield_protocol::format::Format;
 use ironfield_server_membership::Stage;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -49,7 +48,6 @@ pub struct Summarize;
 
 impl Rpc for Summarize {
     const NAME: &str = "summarize";
-    const SINCE: Format = Format(2);
     type Response = CellSummary;
 
     async fn handle(self, node: &Node) -> Result<CellSummary> {

@@ -76,10 +76,7 @@ pub struct Evidence {
 
 impl Evidence {
     pub async fn gather(node: &Node) -> Evidence {
-        Evidence::gather_from(node, node.own_members()).await
-    }
-
-    pub async fn gather_from(node: &Node, members: Vec<NodeInfo>) -> Evidence {
+        let members = node.own_members();
         let report = |info: NodeInfo| async move {
             match tokio::time::timeout(REPORT_TIMEOUT, node.call(&info, &GetReport)).await {
                 Ok(Ok(report)) => report,

@@ -23,7 +23,7 @@ pub fn of(evidence: &Evidence, busy_ratio: Option<f64>) -> Play {
             standing.entry(id).and_modify(|least| *least = count.min(*least)).or_insert(count);
         }
     }
-    // The groups remember what a host that has stopped had counted, but only from format 3 on.
+    // The groups remember what a host that has stopped had counted.
     let mut of_groups = MinuteCounts::default();
     by_group.into_values().for_each(|counts| of_groups += counts);
     minutes.raise_to(of_groups);

@@ -4,14 +4,13 @@ mod ingest;
 pub mod peers;
 
 use crate::matches::Inspect;
-use crate::matches::saves::rpcs::EnsureUpgraded;
+
 use crate::matches::search::rpcs::ArchivedStatus;
 use crate::rpc::FAILOVER_TIMEOUT;
 use crate::rpc::leader::AtLeader;
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Refusal, SaveCall};
 use ironfield_protocol::api::{MatchStatus, ProblemCode};
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::{MatchId, NodeInfo};
 use ironfield_server_archive::{Blob, Lookup, Part};
 use std::time::Instant;
@@ -52,7 +51,7 @@ impl Node {
         // There is no time to wait twice for a silent bucket or cell.
         if status.as_ref().is_err_and(|error| error.code() != ProblemCode::NotFound)
             && began.elapsed() < FAILOVER_TIMEOUT
-            && let Ok(Err(NoSuchMatch | Archived | Sealed(_) | MayBeLost(_))) =
+            && let Ok(Err(NoSuchMatch | Archived | Sealed | MayBeLost)) =
                 self.call_cell(cell, &AtLeader(Call::Inspect(id))).await
         {
             status = self.call_cell(cell, &ArchivedStatus(id)).await;
@@ -66,13 +65,7 @@ impl Node {
     /// The same for an id under which a retry may yet make a match. After a hold, [`Inspect`] would give it up for good.
     pub(crate) async fn status_if_made(&self, id: MatchId) -> Result<Option<MatchStatus>> {
         let cell = self.cell_to_read(id);
-        let is_on_replicas = match self.call_cell(cell, &EnsureUpgraded).await {
-            // Format 1 gives up no id.
-            Err(error) if error.code() == ProblemCode::Conflict => {
-                return self.status_unless_gone(id).await;
-            }
-            needs => self.is_on_replicas(Some(needs?), id).await,
-        };
+        let is_on_replicas = self.is_on_replicas(id).await;
         if matches!(is_on_replicas, Ok(true)) {
             return self.status_unless_gone(id).await;
         }
@@ -82,14 +75,13 @@ impl Node {
         }
     }
 
-    /// Whether the leader of a match's group has it. Asking gives up no id, if `needs` is what the cell's format meets.
-    async fn is_on_replicas(&self, needs: Option<Needs<2>>, id: MatchId) -> Result<bool> {
+    /// Whether the leader of a match's group has it. Asking gives up no id.
+    async fn is_on_replicas(&self, id: MatchId) -> Result<bool> {
         use Refusal::{Archived, Held, MayBeLost, NoSuchMatch, Sealed};
-        let save_nothing = |needs| Call::Save(needs, id, SaveCall::ArchiveSnapshot { before: 0 });
-        let call = AtLeader(needs.map_or(Call::Inspect(id), save_nothing));
+        let call = AtLeader(Call::Save(id, SaveCall::ArchiveSnapshot { before: 0 }));
         match self.call_cell(self.cell_to_read(id), &call).await? {
-            Ok(_) | Err(Held(_)) => Ok(true),
-            Err(NoSuchMatch | Archived | Sealed(_) | MayBeLost(_)) => Ok(false),
+            Ok(_) | Err(Held) => Ok(true),
+            Err(NoSuchMatch | Archived | Sealed | MayBeLost) => Ok(false),
             Err(other) => Err(other.into()),
         }
     }

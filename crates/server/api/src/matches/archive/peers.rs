@@ -8,7 +8,7 @@ use crate::rpc::transfer::Transfer;
 use crate::{Error, Node, Result};
 use futures_util::future::try_join_all;
 use ironfield_core_host::Call;
-use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, Digest, FoundingId, MatchId, NodeId, NodeInfo};
 use ironfield_server_archive::{
     Blob, Cell, Checksum, Difference, Head, HeadsReport, Inquiry, Keeper, Lookup, Name, News,
@@ -77,7 +77,7 @@ impl Cell for Node {
         if id.cell() != self.info.cell {
             return Ok(false);
         }
-        Ok(self.is_on_replicas(Needs::met_by(self.format()), id).await?)
+        Ok(self.is_on_replicas(id).await?)
     }
 
     fn inherited(&self) -> Vec<CellId> {

@@ -6,7 +6,6 @@ use crate::Node;
 use futures_util::{StreamExt, stream};
 use ironfield_core_host::{Call, KeyRequest, OtherKeys, Recipient, Reply};
 use ironfield_protocol::CellId;
-use ironfield_protocol::format::Needs;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
@@ -51,9 +50,7 @@ impl Node {
     }
 
     async fn introduce(&self, asking: &KeyRequest) -> Option<()> {
-        let needs = Needs::met_by(self.membership.versions().in_use())?;
-        let clear =
-            |cells| self.ask_key_group(asking.home, Call::Clear(needs, asking.clone(), cells));
+        let clear = |cells| self.ask_key_group(asking.home, Call::Clear(asking.clone(), cells));
         let Reply::NoKey(_, cleared) = clear(BTreeSet::from([asking.home])).await? else {
             return None;
         };

@@ -4,7 +4,7 @@
 //! the last. The first try that creates the match settles how many turns it has.
 
 use super::ForkRequest;
-use super::rpcs::{AddFork, AssembleSoFar, EnsureUpgraded, GetSnapshot, PutSnapshot};
+use super::rpcs::{AddFork, AssembleSoFar, GetSnapshot, PutSnapshot};
 use crate::matches::Inspect;
 use crate::matches::create::{Loading, Making, new_match};
 use crate::matches::recorded::{Recorded, blocking};
@@ -29,7 +29,7 @@ impl Node {
         let (log, making) = match self.plan_fork(id, &request).await {
             Ok((planned, log)) => {
                 wanted = planned;
-                (Some(log), Making::InFormat2)
+                (Some(log), Making::Always)
             }
             // An earlier try may have made the fork, before the parent came to this.
             Err(why) if key.is_some() => (None, Making::Never(why)),
@@ -69,7 +69,7 @@ impl Node {
         let parent = self.inspect(id).await?;
         // A bad request is refused before any turn is fetched.
         new_match(&request.settings(&parent, &Heritage::default())?, None)?;
-        self.call_cell(self.cell_to_read(id), &EnsureUpgraded).await?;
+
         let log = self.turns_of(&parent, request.turns).await?;
         let mut wanted = new_match(&request.settings(&parent, &log.heritage)?, Some(&log))?;
         wanted.registration.parent = Some(Relative { id, turns: log.heritage.turns });
@@ -84,10 +84,10 @@ impl Node {
         log: &Recorded,
     ) -> Result<MatchStatus> {
         let (cell, turns) = (self.cell_to_read(id), log.heritage.turns);
-        let needs = self.call_cell(cell, &EnsureUpgraded).await?;
+
         let archiving = async {
             if !self.inspect(id).await?.room.phase.is_over() {
-                self.archive_snapshot(needs, id, turns).await?;
+                self.archive_snapshot(id, turns).await?;
             }
             Ok(())
         };
@@ -96,7 +96,7 @@ impl Node {
         // The status is read afresh, so as to heed every withdrawal so far.
         let snapshot = self.hand_down(&self.inspect(id).await?, &fork, turns).await?;
         self.call_cell(cell, &AddFork(id, Relative { id: fork.id, turns })).await?;
-        self.call_until_done(needs, fork.id, SaveCall::FinishFork(snapshot.map(Box::new))).await
+        self.call_until_done(fork.id, SaveCall::FinishFork(snapshot.map(Box::new))).await
     }
 
     /// Fetches and checks the turns that a match had at this status, or the first `wanted` of them.

@@ -11,9 +11,8 @@ use crate::rpc::leader::{AtLeader, status_in};
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, OrderError, Refusal, Reply, SaveCall};
 use ironfield_protocol::api::{Forks, MatchStatus, Phase};
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::{MatchId, TurnNumber};
-use rpcs::{EnsureUpgraded, ListForks};
+use rpcs::ListForks;
 use std::time::{Duration, Instant};
 
 const ASK_EVERY: Duration = Duration::from_millis(50);
@@ -25,11 +24,7 @@ impl Node {
     pub(crate) async fn suspend(&self, id: MatchId) -> Result<MatchStatus> {
         let mut status = self.status_past(id, &[Phase::Loading, Phase::Waiting]).await?;
         if !status.room.phase.is_over() {
-            let needs = self.call_cell(id.cell(), &EnsureUpgraded).await?;
-            status = self
-                .call_until_done(needs, id, SaveCall::Suspend)
-                .await
-                .and_then(unless_cut_off)?;
+            status = self.call_until_done(id, SaveCall::Suspend).await.and_then(unless_cut_off)?;
         }
         if status.suspended { Ok(status) } else { Err(Error::conflict(OrderError::Over)) }
     }
@@ -40,8 +35,8 @@ impl Node {
         if room.phase.is_over() {
             return Err(Error::conflict(OrderError::Over));
         }
-        let needs = self.call_cell(id.cell(), &EnsureUpgraded).await?;
-        let status = self.archive_snapshot(needs, id, room.turns).await.and_then(unless_cut_off)?;
+
+        let status = self.archive_snapshot(id, room.turns).await.and_then(unless_cut_off)?;
         if status.room.phase.is_over() {
             return Err(Error::conflict(OrderError::Over));
         }
@@ -59,7 +54,7 @@ impl Node {
     pub(crate) async fn forks(&self, id: MatchId) -> Result<Forks> {
         let cell = self.cell_to_read(id);
         self.call_cell(cell, &Inspect(id)).await?;
-        self.call_cell(cell, &EnsureUpgraded).await?;
+
         let mut forks = Vec::new();
         // A fork that was given up while it loaded, and was then made again, has a note from each time.
         for notes in self.call_cell(cell, &ListForks(id)).await?.chunk_by(|a, b| a.id == b.id) {
@@ -74,23 +69,13 @@ impl Node {
     }
 
     /// Returns a live match's status, once the newest snapshot below `before` that a seat can deliver is archived.
-    async fn archive_snapshot(
-        &self,
-        needs: Needs<2>,
-        id: MatchId,
-        before: TurnNumber,
-    ) -> Result<MatchStatus> {
-        self.call_until_done(needs, id, SaveCall::ArchiveSnapshot { before }).await
+    async fn archive_snapshot(&self, id: MatchId, before: TurnNumber) -> Result<MatchStatus> {
+        self.call_until_done(id, SaveCall::ArchiveSnapshot { before }).await
     }
 
     /// Repeats a call, which a new leader may not have heard, until it is answered with the match's status.
-    async fn call_until_done(
-        &self,
-        needs: Needs<2>,
-        id: MatchId,
-        call: SaveCall,
-    ) -> Result<MatchStatus> {
-        let (call, began) = (AtLeader(Call::Save(needs, id, call)), Instant::now());
+    async fn call_until_done(&self, id: MatchId, call: SaveCall) -> Result<MatchStatus> {
+        let (call, began) = (AtLeader(Call::Save(id, call)), Instant::now());
         while began.elapsed() < SNAPSHOT_WAIT {
             match self.call_cell(id.cell(), &call).await? {
                 Ok(Reply::Done) => tokio::time::sleep(ASK_EVERY).await,

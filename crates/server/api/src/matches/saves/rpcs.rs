@@ -7,33 +7,23 @@ use crate::rpc::Rpc;
 use crate::rpc::leader::unexpected;
 use crate::rpc::transfer::Transfer;
 use crate::{Error, Node, Result};
-use ironfield_core_host::{Call, Reply, SaveCall};
+use ironfield_core_host::{Call, SaveCall};
 use ironfield_protocol::api::{ProblemCode, Relative};
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{MatchId, NodeId, TurnNumber};
 use ironfield_server_archive::{Blob, Lookup, Name, SnapshotFile};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// Fails unless the cell of the host that is asked uses format 2.
+/// Only a node of format 3 asks this, before it saves or forks a match. Every cell that this build runs can do both.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct EnsureUpgraded;
 
 impl Rpc for EnsureUpgraded {
     const NAME: &str = "ensure-upgraded";
-    const SINCE: Format = Format(2);
-    type Response = Needs<2>;
+    type Response = ();
 
-    fn needs(&self) -> Format {
-        Self::SINCE
-    }
-
-    async fn handle(self, node: &Node) -> Result<Needs<2>> {
-        let needs = Needs::met_by(Format::NEWEST).ok_or_else(unexpected)?;
-        let Reply::Done = node.host()?.core.call(Call::MaySave(needs)).await? else {
-            return Err(unexpected());
-        };
-        Ok(needs)
+    async fn handle(self, _: &Node) -> Result<()> {
+        Ok(())
     }
 }
 
@@ -47,14 +37,13 @@ pub struct AssembleSoFar {
 
 impl Transfer for AssembleSoFar {
     const NAME: &str = "assemble-so-far";
-    const SINCE: Format = Format(2);
 
     async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
         let leader = node.own_host(self.leader).ok_or_else(unexpected)?;
         if !node.is_me(&leader) {
             return node.transfer_at(&node.target(&leader)?, &self, None).await;
         }
-        let call = Call::Save(EnsureUpgraded.handle(node).await?, self.id, SaveCall::Recording);
+        let call = Call::Save(self.id, SaveCall::Recording);
         // The match may have gone to the archive just now, where a retry will find it.
         assemble(node, call, self.turns).await.map_err(|error| match error.code() {
             ProblemCode::NotFound => Error::unavailable("the match has just left its replicas"),
@@ -69,7 +58,6 @@ pub struct GetSnapshot(pub MatchId, pub TurnNumber);
 
 impl Transfer for GetSnapshot {
     const NAME: &str = "get-snapshot";
-    const SINCE: Format = Format(2);
 
     async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
         match node.host()?.archive.find_safe(node, Name::of_snapshot(self.0, self.1)).await {
@@ -92,7 +80,6 @@ pub struct PutSnapshot {
 
 impl Transfer for PutSnapshot {
     const NAME: &str = "put-snapshot";
-    const SINCE: Format = Format(2);
 
     async fn handle(self, node: &Node, file: Option<Blob>) -> Result<Option<Blob>> {
         let name = Name::of_snapshot(self.parent, self.turn);
@@ -109,7 +96,6 @@ pub struct AddFork(pub MatchId, pub Relative);
 
 impl Rpc for AddFork {
     const NAME: &str = "add-fork";
-    const SINCE: Format = Format(2);
     type Response = ();
 
     async fn handle(self, node: &Node) -> Result<()> {
@@ -123,7 +109,6 @@ pub struct ListForks(pub MatchId);
 
 impl Rpc for ListForks {
     const NAME: &str = "list-forks";
-    const SINCE: Format = Format(2);
     type Response = Vec<Relative>;
 
     async fn handle(self, node: &Node) -> Result<Vec<Relative>> {
@@ -152,7 +137,6 @@ pub struct OwnForks(MatchId);
 
 impl Rpc for OwnForks {
     const NAME: &str = "archive-forks";
-    const SINCE: Format = Format(2);
     type Response = Vec<Relative>;
 
     async fn handle(self, node: &Node) -> Result<Vec<Relative>> {

@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use ironfield_core_host::{Call, Listing, Reply};
 use ironfield_core_search::{Filter, Findings};
 use ironfield_protocol::api::{MatchStatus, ProblemCode};
-use ironfield_protocol::format::{Format, Needs, OptionalSince};
+use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::{CellId, MatchId, NodeId, NodeInfo};
 use ironfield_server_archive::{self as archive, Lookup, indexers};
 use serde::{Deserialize, Serialize};
@@ -40,7 +40,6 @@ pub struct SearchCell(pub Search);
 
 impl Rpc for SearchCell {
     const NAME: &str = "search";
-    const SINCE: Format = Format(2);
     type Response = Part;
 
     fn falls_short(part: &Part) -> bool {
@@ -145,13 +144,11 @@ pub struct SearchReplicas(Search);
 
 impl Rpc for SearchReplicas {
     const NAME: &str = "search-replicas";
-    const SINCE: Format = Format(2);
     type Response = Held;
 
     async fn handle(self, node: &Node) -> Result<Self::Response> {
-        let needs = Needs::met_by(Format::NEWEST).ok_or_else(unexpected)?;
-        let call = Call::Search(needs, Box::new(self.0.filter), self.0.limit);
-        let Reply::Found(_, found, listing) = AtCore(call).handle(node).await?? else {
+        let call = Call::Search(Box::new(self.0.filter), self.0.limit);
+        let Reply::Found(found, listing) = AtCore(call).handle(node).await?? else {
             return Err(unexpected());
         };
         let (known, own) = (KnownHosts.handle(node).await?, node.overview().await?);
@@ -166,7 +163,6 @@ pub struct SearchStore(Search);
 
 impl Rpc for SearchStore {
     const NAME: &str = "search-store";
-    const SINCE: Format = Format(2);
     type Response = Part;
 
     async fn handle(self, node: &Node) -> Result<Part> {
@@ -183,7 +179,6 @@ pub struct ArchivedStatus(pub MatchId);
 
 impl Rpc for ArchivedStatus {
     const NAME: &str = "archived-status";
-    const SINCE: Format = Format(2);
     type Response = MatchStatus;
 
     async fn handle(self, node: &Node) -> Result<MatchStatus> {
