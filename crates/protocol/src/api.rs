@@ -377,6 +377,9 @@ pub struct MatchPage {
     /// The cells that did not answer. All their matches are missing.
     #[serde(default, with = "OptionalSince::<2>")]
     pub unreachable_cells: Vec<CellId>,
+    /// Whether there may be cells that were not asked, because etcd could not confirm the list of cells.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub cells_unconfirmed: bool,
 }
 
 /// One cell, as its nodes see it: the answer to `GET /v1/cluster`.

@@ -189,6 +189,7 @@ impl Node {
         if !self.membership.view().has_no_sign_of_other_cells() {
             known.clone()?;
         }
+        let cells_unconfirmed = query.cell.is_none() && !self.confirm_cells().await;
         let mut cells = query.cell.map_or_else(|| self.membership.view().cells(), |c| vec![c]);
         // A retired cell has no live match.
         cells.retain(|&cell| !self.membership.view().is_retired(cell));
@@ -230,7 +231,7 @@ impl Node {
         if page.unreachable.is_empty() {
             known?;
         }
-        Ok(page)
+        Ok(MatchPage { cells_unconfirmed, ..page })
     }
 }
 

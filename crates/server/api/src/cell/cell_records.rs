@@ -8,11 +8,15 @@ use ironfield_protocol::CellId;
 use ironfield_server_membership::CellRecord;
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
+use tokio::time::timeout;
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 
 /// How often a cell that could not be told is tried again.
 const RETRY_EVERY: Duration = Duration::from_secs(5);
+
+/// How long an answer about all cells waits for etcd, before it is given with the cells that are known.
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
 
 const CELLS_AT_ONCE: usize = 8;
 
@@ -54,6 +58,16 @@ impl Node {
             return Ok(());
         }
         self.call_cell(cell, &TakeRecords(self.membership.view().records())).await
+    }
+
+    /// Reads the list of cells from etcd, and returns whether the view now has every cell.
+    ///
+    /// A node that has not reached etcd may have missed a new cell. And if etcd has lost its data, a cell
+    /// that is added meanwhile finds none of the older ones there.
+    pub(crate) async fn confirm_cells(&self) -> bool {
+        self.membership.view().registry_error.is_none()
+            && matches!(timeout(CONFIRM_TIMEOUT, self.refresh_cells()).await, Ok(Ok(())))
+            && self.membership.view().knows_a_confirmed_cell()
     }
 
     /// Learns which cells and regions there are at this moment, as it must before it denies one.

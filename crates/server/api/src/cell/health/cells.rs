@@ -18,8 +18,17 @@ impl Node {
     /// Asks all cells at once.
     pub(crate) async fn cells(&self) -> Result<Cells> {
         self.ensure_cells_known()?;
+        let is_confirmed = self.confirm_cells().await;
         let cells = self.membership.view().cells().into_iter();
-        Ok(Cells { cells: join_all(cells.map(|cell| self.summary_of(cell))).await })
+        let mut cells = join_all(cells.map(|cell| self.summary_of(cell))).await;
+        if !is_confirmed && let Some(own) = cells.iter_mut().find(|it| it.cell == self.info.cell) {
+            let problem = ProblemName::CellsUnconfirmed.says(format!(
+                "Other cells may be missing from this list: node {} cannot read etcd, or etcd lists only new cells.",
+                self.info.id
+            ));
+            problem.add_to(&mut own.problems, &mut own.problem_names);
+        }
+        Ok(Cells { cells })
     }
 
     async fn summary_of(&self, cell: CellId) -> CellSummary {

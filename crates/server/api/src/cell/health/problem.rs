@@ -22,7 +22,7 @@ problem_names! {
     TurnsLost, SealedUnarchived, GroupsWaiting, NoGroups, GroupsLeaderless,
     GroupsStuck, GroupsDegraded, ReplicasTogether, Elections, TwoMachines,
     NoRoomForSeats, NoRoomForReplicas, SegmentsUnverified, SegmentsMissing, ArchiveUnsafe,
-    GroupsUntraced, RecordUnread, RecordOverdue,
+    GroupsUntraced, RecordUnread, RecordOverdue, CellsUnconfirmed,
 }
 
 impl ProblemName {

@@ -39,6 +39,8 @@ pub struct SearchPage {
     next: Option<String>,
     /// The cells of which some matches may be missing.
     incomplete_cells: BTreeSet<CellId>,
+    /// Whether there may be cells that were not searched, because etcd could not confirm the list of cells.
+    cells_unconfirmed: bool,
 }
 
 impl SearchPage {
@@ -50,14 +52,17 @@ impl SearchPage {
 impl Node {
     pub(crate) async fn search(&self, query: SearchQuery) -> Result<SearchPage> {
         let (mut filter, limit) = (query.filter()?, query.limit()?);
+        let _slot = self.limits.take(Resource::Search).await?;
+        let (mut page, began) = (SearchPage::default(), Instant::now());
         if query.cell.is_none() {
             self.ensure_cells_known()?;
+            page.cells_unconfirmed = !self.confirm_cells().await;
+            // An unknown cell cannot be named, and a caller takes a page that names none as whole.
+            page.incomplete_cells.extend(page.cells_unconfirmed.then_some(self.info.cell));
         }
         let view = self.membership.view();
         let cells = query.cell.map_or_else(|| view.cells(), |cell| vec![view.heir_of(cell)]);
         filter.cell = query.cell.filter(|cell| !cells.contains(cell));
-        let _slot = self.limits.take(Resource::Search).await?;
-        let (mut page, began) = (SearchPage::default(), Instant::now());
         let deadline = began + ANSWER_TIME;
         loop {
             let search = Search {

@@ -3,9 +3,9 @@
 use super::{await_cells, init, start_etcd};
 use crate::forged_records::Intruder;
 use crate::hung_watches::path_with_hung_watches;
-use crate::lab::{Lab, until};
+use crate::lab::{Lab, text, until};
 use crate::openapi::Answer;
-use crate::search::Page;
+use crate::search::{Page, labels};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use ironfield_loadtest::cluster::ChildGuard;
@@ -269,9 +269,35 @@ fn an_emptied_etcd_gets_a_thousand_cells_back_at_once() {
     assert!(records.iter().all(|it| it["create_revision"] == records[0]["create_revision"]));
 }
 
-/// A known issue. The old cell sees the same if etcd is down and no cell has been added.
+/// The search, the listing and `health --all` at `node` must each say that other cells may exist.
+fn assert_cells_are_unconfirmed(lab: &Lab, node: u32) {
+    let api = lab.api(node);
+    let search: Value = until("a search", || api.try_get("/v1/search"));
+    assert_eq!(search["cells_unconfirmed"], true, "a cell is left out in silence");
+    assert_ne!(search["incomplete_cells"], json!([]));
+    let listing: Value = until("a listing", || api.try_get("/v1/matches"));
+    assert_eq!(listing["cells_unconfirmed"], true);
+    let health = lab.run(node, "admin health --all");
+    assert!(!health.status.success() && text(&health).contains("CellsUnconfirmed"));
+}
+
 #[test]
-#[should_panic(expected = "the new cell is left out in silence")]
+fn a_cell_that_was_added_beside_an_emptied_etcd_gives_no_answer_as_whole() {
+    let (mut lab, etcd, ports) = league(&[""]);
+    lab.api(11).create_running("old");
+    (11..=13).for_each(|id| await_saved_contact(&lab, id, 11));
+    (11..=13).for_each(|id| lab.kill(id));
+    drop(etcd);
+    let _etcd = start_etcd(&lab, "emptied-etcd", ports);
+    start_cell(&mut lab, 2, ports[0], "");
+    await_saved_contact(&lab, 21, 21);
+    assert_cells_are_unconfirmed(&lab, 21);
+
+    (11..=13).for_each(|id| lab.start(id));
+    assert_eq!(labels(&lab.api(21), "").len(), 1);
+}
+
+#[test]
 fn a_cell_that_has_reached_neither_etcd_nor_a_new_cell_gives_no_search_as_whole() {
     let (mut lab, _etcd, ports) = league(&["--region eu"]);
     (11..=13).for_each(|id| await_saved_contact(&lab, id, 11));
@@ -281,8 +307,8 @@ fn a_cell_that_has_reached_neither_etcd_nor_a_new_cell_gives_no_search_as_whole(
     lab.api(21).create("k", json!({ "region": "us" }));
     (21..=23).for_each(|id| lab.kill(id));
     (11..=13).for_each(|id| restart_cut_off_from_etcd(&mut lab, id));
-    let page = until("the old cell is searched", || {
-        lab.api(11).try_get::<Page>("/v1/search").filter(|it| !it.incomplete_cells.contains(&1))
+    until("the old cell is searched", || {
+        lab.api(11).try_get::<Page>("/v1/search?cell=1").filter(|it| it.incomplete_cells.is_empty())
     });
-    assert!(!page.incomplete_cells.is_empty(), "the new cell is left out in silence");
+    assert_cells_are_unconfirmed(&lab, 11);
 }
