@@ -1,6 +1,7 @@
 //! An archive in an S3 bucket. Every new object is written on the condition that its name is still free.
 
 mod client;
+mod own_store;
 mod signing;
 mod transport;
 
@@ -8,6 +9,7 @@ use crate::{Blob, Result, streaming};
 use anyhow::{Context, bail};
 use client::{Client, Clients};
 use futures_util::TryStreamExt;
+use ironfield_server_net::Keys;
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
@@ -37,7 +39,12 @@ pub struct Bucket {
 impl Bucket {
     /// Opens `bucket/prefix`, with the settings in the usual `AWS_*` variables.
     pub fn open(place: &str, probe: Path) -> Result<Bucket> {
-        let Clients { objects, parts, endpoint } = client::clients(place)?;
+        Bucket::at(&format!("s3://{place}"), None, probe)
+    }
+
+    /// Opens `s3://bucket/prefix` with the usual `AWS_*` variables, or `ironfield://host:port/prefix` with the keys.
+    pub fn at(url: &str, keys: Option<&Keys>, probe: Path) -> Result<Bucket> {
+        let Clients { objects, parts, endpoint } = client::clients(url, keys)?;
         let (large_uploads, honours_condition) =
             (Semaphore::new(LARGE_UPLOADS_MAX), OnceCell::new());
         Ok(Bucket { objects, endpoint, parts, large_uploads, probe, honours_condition })

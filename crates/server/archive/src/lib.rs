@@ -36,6 +36,7 @@ mod folder;
 mod gaps;
 mod heads;
 mod identity;
+pub mod import;
 mod index;
 mod ingest;
 mod inventory;

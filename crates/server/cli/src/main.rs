@@ -1,6 +1,7 @@
 //! The `ironfield` program: the servers, and the tools that go with them.
 
 mod admin;
+mod archive;
 mod config_file;
 #[cfg(feature = "bots")]
 mod dev;
@@ -47,6 +48,9 @@ enum Command {
     Keys(keys::Command),
     /// Show a cell's health, and add, drain and remove its nodes
     Admin(admin::Args),
+    /// Import the archive folders of an earlier release into a store
+    #[command(subcommand)]
+    Archive(archive::Command),
     /// Play a workload with bots, inject its faults and check the promises
     #[cfg(feature = "bots")]
     League(Box<ironfield_loadtest::cli::Args>),
@@ -71,6 +75,7 @@ fn run() -> Result<ExitCode> {
         Command::Gateway(node) => server::run(&node, None),
         Command::Store(args) => store::run(args),
         Command::Keys(command) => keys::run(command),
+        Command::Archive(command) => runtime()?.block_on(archive::run(command)),
         Command::Admin(args) => runtime()?.block_on(admin::run(args)),
         #[cfg(feature = "bots")]
         Command::League(args) => Ok(ironfield_loadtest::cli::run(*args)),

@@ -1,7 +1,10 @@
 //! Builds the S3 clients of one bucket.
 
+use super::own_store::OwnStore;
 use super::transport::{Connector, Transport};
 use crate::Result;
+use anyhow::{Context, bail};
+use ironfield_server_net::Keys;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::ReqwestConnector;
 use object_store::prefix::PrefixStore;
@@ -20,26 +23,29 @@ pub struct Clients {
     pub endpoint: String,
 }
 
-/// Makes the clients of `bucket/prefix`, with the settings in the usual `AWS_*` variables.
-pub fn clients(place: &str) -> Result<Clients> {
-    let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+/// Makes the clients of the store that `url` names.
+pub fn clients(url: &str, keys: Option<&Keys>) -> Result<Clients> {
+    let (scheme, place) = url.split_once("://").unwrap_or_default();
+    let (top, prefix) = place.split_once('/').unwrap_or((place, ""));
     let transport = Arc::new(Transport::new());
-    let connector = Connector { inner: ReqwestConnector::default(), transport: transport.clone() };
     // The transport times requests. These options go in first, because they would replace those that the variables set.
-    let mut s3 = AmazonS3Builder::new()
+    let s3 = AmazonS3Builder::new()
         .with_client_options(ClientOptions::new().with_timeout_disabled())
-        .with_http_connector(connector)
         // Not every service deletes in bulk.
         .with_disable_bulk_delete(true);
-    for (name, value) in std::env::vars_os() {
-        if let (Some(name), Some(value)) = (name.to_str(), value.to_str())
-            && name.starts_with("AWS_")
-            && let Ok(key) = name.to_ascii_lowercase().parse()
-        {
-            s3 = s3.with_config(key, value);
+    let s3 = match scheme {
+        "s3" => {
+            let inner = ReqwestConnector::default();
+            let s3 = with_variables(s3).with_bucket_name(top);
+            s3.with_http_connector(Connector { inner, transport: transport.clone() })
         }
-    }
-    let s3 = s3.with_bucket_name(bucket);
+        "ironfield" => {
+            let inner = OwnStore::new(keys.context("ironfield:// needs --keys")?.clone());
+            let s3 = inner.configure(s3, top)?;
+            s3.with_http_connector(Connector { inner, transport: transport.clone() })
+        }
+        _ => bail!("a store's URL begins with s3:// or ironfield://"),
+    };
     let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
     let endpoint = endpoint.iter().find_map(|key| s3.get_config_value(key)).unwrap_or_default();
 
@@ -53,4 +59,17 @@ pub fn clients(place: &str) -> Result<Clients> {
     let parts = s3.with_credentials(credentials.clone()).with_retry(patiently).build()?;
     let [objects, parts] = [objects, parts].map(|it| PrefixStore::new(it, prefix));
     Ok(Clients { objects, parts, endpoint })
+}
+
+/// Adds the settings in the usual `AWS_*` variables.
+fn with_variables(mut s3: AmazonS3Builder) -> AmazonS3Builder {
+    for (name, value) in std::env::vars_os() {
+        if let (Some(name), Some(value)) = (name.to_str(), value.to_str())
+            && name.starts_with("AWS_")
+            && let Ok(key) = name.to_ascii_lowercase().parse()
+        {
+            s3 = s3.with_config(key, value);
+        }
+    }
+    s3
 }

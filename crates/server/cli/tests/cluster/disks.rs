@@ -72,6 +72,8 @@ fn a_corrupt_log_and_corrupt_segments_are_repaired_from_peers() {
     // The survivor cannot know that the other two saved nothing without it.
     let is_stopped = |error: String| error.contains("on every disk");
     until("it stops", || cell.api.inspect(game.id).is_err_and(|it| is_stopped(it.to_string())));
+    // The group is sealed, so the survivor's segments reach a reader by way of the store.
+    cell.switch(&[hurt], "archive_down off");
     // An order that a starting host misses is answered with an error, though the others carry it out.
     until("it goes on", || {
         crate::damage::accept_damage(&cell, game.id);

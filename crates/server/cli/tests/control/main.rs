@@ -26,6 +26,7 @@ mod gone_matches;
 mod health;
 mod hung_watches;
 mod identity;
+mod import;
 mod json;
 mod lab;
 mod large_replays;
