@@ -602,7 +602,7 @@ The commit is f3cbd676 unless another is named. `--all` had 53 modes until 775c9
 | 9031390 | A replica asks every holder once more before it calls turns lost. At 1.5 s a round trip, the edge has sent the client away by then. | `far-replica-hides-lost-turns`. |
 | 9001342 of `plain,departures,losses,forget,witness` (a16105c8) | Hosts 1 and 2 never heard each other, so the votes for a new key group were never unanimous. | `sealed-keys-await-a-link`. |
 | 8051187 of `--overload` (a0372acd) | A handshake took 2.9 s, and the SDK apparently lengthened its waits as for a path that long. | `join-waits-at-a-slow-edge`. |
-| 9042737 | A client had two turns 7 ms before their leader published them, apparently from a follower. | `stall-ends-late`. |
+| 9042737 | A client had two turns 7 ms before their leader published them, apparently from a follower. | [Fixed](bugs/a-timeline-ended-a-stall-late.md). |
 | 9010678, 9017327 | A seat stayed away after a power cut, and the others lacked over 3 s of turns. | `snapshots-confirm-nothing`. |
 | 9002567, 9014325, 9045443, 9047185, and 9072875 and 9094589 (775c9833) | A host was lost in a cell's first 100 ms. | `founded-in-format-1`. |
 | 9026532, 9029445, 9039144, 9043492 | A cell that had made no match awaited `init`. In 9029445 only one disk was harmed. | `founding-stalls`. |

@@ -1,15 +1,28 @@
 # A timeline ended a stall late
 
-**State:** open, as `stall-ends-late`, with no test. **Found by:** the simulator's seed 9042737, at f3cbd676.
+**State:** fixed. **Found by:** the simulator's seed 9042737 of `upgrade,drop-in`, at f3cbd676.
 
 ## How it showed
 
-A true stall was shown as 7 ms longer than it was, just after a change of replicas.
+A true stall was shown as 7 ms longer than it was, just after a change of replicas. A client had two turns from a follower before their leader published them.
 
 ## Cause
 
-A client had two turns before their leader published them, apparently from a follower. Why the leader was later is not known.
+The timeline was right about the leader: the leader was late. The seed was replayed at its commit, with a log line for each turn published and relayed.
+
+At 44,092 ms the leader applied the removal of a dead voter. That made the majority two of three, and so committed two more entries, which the same tick sent on to the followers.
+But a tick applies only what was committed when it began, and the group's deadline looked at that figure too. So the leader slept until its next turn was due, 13 ms later. It could have slept for a whole period.
+
+An earlier search with 64 stories had missed it. It needs a slow voter, so that entries wait for the smaller majority, and disks that take time, so that no follower's answer wakes the leader.
+
+## Fix
+
+A leader whose log has committed entries that it has not applied is due at once.
 
 ## Test
 
-Sixty-four stories compared each stall's end with its turn's first arrival, relayed or not. They mixed slow disks, a leader's stalled segments, and the replacement of a follower or the leader. None showed a difference.
+`a_leader_does_not_sleep_on_turns_that_a_change_of_replicas_has_committed`.
+
+## Cost
+
+None.

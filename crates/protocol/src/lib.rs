@@ -48,6 +48,8 @@ pub mod registration;
 #[cfg(feature = "internal")]
 pub mod ticket;
 #[cfg(feature = "internal")]
+pub mod timeline;
+#[cfg(feature = "internal")]
 pub mod upstream;
 
 pub use cut_off::{CutOff, CutOffReason};

@@ -10,7 +10,7 @@
 //! the leader is stalled, the edge may ask a follower to *relay* the feed's turns.
 
 use crate::client::{Action, SnapshotHeader, Stall};
-use crate::format::OptionalSince;
+use crate::format::{Needs, OptionalSince};
 use crate::line::Sample;
 use crate::{
     GroupId, InputSeq, Link, MatchId, MatchSpec, NodeId, PackedDigest, PassGeneration, Seat,
@@ -231,6 +231,8 @@ pub enum ToHost<'a> {
     OtherHistory { feed: FeedId, seat: Seat },
     /// The edge has waited so long for this turn that its players stall.
     Overdue { feed: FeedId, turn: TurnNumber },
+    /// A player's game says that it has been this many turns behind. It is ignored unless this feed holds the seat.
+    Lag { needs: Needs<4>, feed: FeedId, seat: Seat, turns: u16 },
 }
 
 /// A message from a host to an edge.

@@ -25,7 +25,7 @@ use crate::context::Context;
 use crate::group::command::Command;
 use crate::group::due_hold::DueHold;
 use crate::group::relays::{RelayRequest, Relays};
-use crate::group::state::{Outcome, SavedTurn, State, read_checkpoint};
+use crate::group::state::{Hosted, Outcome, SavedTurn, State, read_checkpoint};
 use crate::leader::state::{Leader, Leading};
 use crate::raft::consensus::Consensus;
 use crate::raft::log::{Body, Checkpoint, Entry, HardState, Image, Log};
@@ -190,7 +190,10 @@ impl Group {
 
     /// The time at which [`tick`](Self::tick) next has something to do.
     pub fn deadline(&self, cx: &Context) -> Time {
-        if self.can_apply() {
+        // Applying a change of replicas can commit later entries, if it makes the majority smaller.
+        let has_more =
+            self.consensus.is_leader() && self.applied.index < self.consensus.committed();
+        if self.can_apply() || has_more && !self.compaction.is_backed_up() {
             return cx.now;
         }
         let leader =
@@ -255,7 +258,8 @@ impl Group {
 
     /// Drops the leader's state, if any, and tells its edges and callers who leads now.
     pub fn resign(&mut self, cx: &mut Context) {
-        if let Some(leader) = self.leader.take() {
+        if let Some(mut leader) = self.leader.take() {
+            leader.confirm_notes_at_handover(cx);
             self.send_notes(cx);
             leader.note_open_stalls(&self.state, cx);
             leader.resign(self.consensus.leader().filter(|&next| next != cx.me()), cx);
@@ -271,6 +275,14 @@ impl Group {
     /// When this replica last saw a turn, if that is so long ago that any running match stands still.
     pub fn idle_since(&self, now: Time) -> Option<Time> {
         Some(self.closings.newest()).filter(|&at| now - at >= STANDS_STILL_AFTER)
+    }
+
+    /// Since when the match has waited for its next turn, in Unix milliseconds, if it stands still.
+    pub fn standing_since_ms(&self, hosted: &Hosted, cx: &Context) -> Option<u64> {
+        let idle_since = self.idle_since(cx.now).filter(|_| hosted.expects_turns());
+        let is_standing = idle_since.is_some() || hosted.held.is_some();
+        let by_the_log = self.closings.unseen_close_ms(hosted).filter(|_| is_standing);
+        by_the_log.or(idle_since.map(|since| cx.unix_ms_at(since)))
     }
 
     fn matches_standing(&self, now: Time) -> u32 {

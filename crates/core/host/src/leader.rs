@@ -1,6 +1,8 @@
 //! What a replica does while it leads. Nothing here is replicated: it all ends with the term, and
 //! the next leader rebuilds it from the group's state and from what edges send again.
 
+mod absences;
+mod absentees;
 mod calls;
 mod evidence;
 mod feeds;
@@ -23,6 +25,7 @@ mod waiters;
 use crate::context::Context;
 use crate::group::command::{self, Command, Slot};
 use crate::group::state::{Hosted, Outcome, SavedTurn, State};
+use crate::leader::absentees::Absentees;
 use crate::leader::hearing::Hearing;
 use crate::leader::inbox::Inbox;
 use crate::leader::state::{Leader, Leading, Led, Maintenance, Retirement};
@@ -87,7 +90,8 @@ impl Leader {
             // once, and after a handover it is on the old schedule.
             let (last_close, is_failover) =
                 (closings.last(hosted.room.spec().turn_hz), !consensus.handed_over);
-            leader.take_on(slot, hosted, last_close, is_failover, cx);
+            let unseen_close_ms = closings.unseen_close_ms(hosted);
+            leader.take_on(slot, hosted, (last_close, unseen_close_ms), is_failover, cx);
         }
 
         if consensus.handed_over {
@@ -107,7 +111,7 @@ impl Leader {
         &mut self,
         slot: Slot,
         hosted: &Hosted,
-        last_close: Time,
+        (last_close, unseen_close_ms): (Time, Option<u64>),
         is_failover: bool,
         cx: &mut Context,
     ) {
@@ -136,8 +140,13 @@ impl Leader {
                 id: hosted.id,
                 period: hosted.room.spec().period(),
                 saved_at: if hosted.expects_turns() { last_close } else { Time::NEVER },
+                unseen_close_ms,
                 sequencer: None,
-                subscribers: Subscribers::default(),
+                subscribers: Subscribers::new(Absentees::at_takeover(
+                    hosted,
+                    unseen_close_ms.unwrap_or(cx.unix_ms_at(last_close)),
+                    cx.unix_ms_at(cx.now),
+                )),
                 retirement: Retirement::Loading(cx.now),
                 paged_at: None,
                 watched_at: Time::ZERO,
@@ -234,11 +243,15 @@ impl Leader {
         let Some(led) = self.led(slot) else { return };
         led.subscribers.send(turn, cx);
         let since = std::mem::replace(&mut led.saved_at, saved_at);
-        if is_stall(served_at - since, led.period, false)
+        let unseen_close_ms = led.unseen_close_ms.take();
+        let waited = unseen_close_ms.map_or(served_at - since, |closed_ms| {
+            Duration::from_millis(cx.unix_ms_at(served_at).saturating_sub(closed_ms))
+        });
+        if is_stall(waited, led.period, false)
             && let Ok(turn) = turn::Turn::parse(turn.bytes())
         {
             let wait = Wait {
-                from_ms: cx.unix_ms_at(since),
+                from_ms: unseen_close_ms.unwrap_or(cx.unix_ms_at(since)),
                 until_ms: cx.unix_ms_at(served_at),
                 turn: turn.number(),
             };
@@ -307,7 +320,7 @@ impl Leading<'_> {
             cov_mark::hit!(notes_logged_in_the_former_format);
             self.leader.handover = None;
             self.consensus.abort_handover();
-            self.consensus.propose_in(former, &Command::Records(&records), self.cx);
+            self.consensus.propose_in(former, &Command::Records(&records, 0), self.cx);
         }
     }
 
@@ -363,7 +376,8 @@ impl Leading<'_> {
         if !records.is_empty() || !receipts.is_empty() {
             // The sequencers have already moved on to the next turn, so these records must not be
             // dropped.
-            let index = self.consensus.propose(&Command::Records(&records), self.cx);
+            let command = Command::Records(&records, self.cx.unix_ms_at(now));
+            let index = self.consensus.propose(&command, self.cx);
             let index = index.expect("a leader that may propose");
             self.leader.unsaved.push_back((index, now));
             self.leader.receipts.extend(receipts.into_iter().map(|receipt| (index, receipt)));
@@ -399,7 +413,7 @@ impl Leading<'_> {
             Outcome::Grown(slot) => {
                 if let Some(hosted) = self.state.get(slot) {
                     let start = self.start_of_schedule(hosted.room.spec());
-                    self.leader.take_on(slot, hosted, start, false, self.cx);
+                    self.leader.take_on(slot, hosted, (start, None), false, self.cx);
                 }
             }
             Outcome::HoldEnded(slot, served) => self.on_hold_ended(slot, served),

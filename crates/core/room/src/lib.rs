@@ -39,6 +39,7 @@ pub use endings::{END_RULES, EndRule, EndWait};
 pub use heritage::{Heritage, HeritageError, LogReader};
 pub use officials::{Order, OrderError, Vacancy};
 pub use postmortems::{EvidenceId, EvidenceKind};
+pub use progress::Whereabouts;
 pub use room::{PreloadError, Room};
 pub use saves::heritable;
 pub use sequencer::{Evidence, ReportScan, RoomEffect, ScanResult, Sequencer, UploadPolicy};

@@ -2,7 +2,7 @@
 
 mod script;
 
-use ironfield_sim::{Fault, Planned, Tally, Target};
+use ironfield_sim::{Behaviour, Fault, Planned, Tally, Target, Transport};
 use script::*;
 
 const RUNS: u64 = 6;
@@ -95,4 +95,58 @@ fn a_connection_that_its_edge_closed_is_not_put_down_to_the_player() {
 fn a_stall_at_an_edge_that_hears_nothing_is_not_put_down_to_the_player() {
     let blamed = with_sound_players(Fault::Deafen).get("stalls put down to a player");
     assert!(blamed == 0, "a sound player is blamed");
+}
+
+#[test]
+fn no_finding_blames_a_sound_player_for_any_fault_of_one_machine() {
+    use Fault::*;
+    let kinds = [Kill, PowerLoss, Freeze, Isolate, IsolateFromServers, Mute, Deafen, Drain, Reboot];
+    for kind in kinds {
+        for lasts_ms in [1500, 8000] {
+            let tally = sweep(3, 8, |cell, step| {
+                (cell.edges, cell.matches) = (vec![0, 1, 2, 3], vec![duel(10); 3]);
+                cell.faults =
+                    vec![fault(15_000, kind, Target::Machine(step as usize % 4), lasts_ms)];
+                (cell.standbys, cell.heal_at) = (step >= 4, ms(30_000));
+            });
+            assert_eq!(tally.get("timelines checked"), 24);
+            assert_eq!(tally.get("findings that blame a player"), 0, "{kind:?} for {lasts_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_stop_of_all_hosts_shows_whole_though_no_host_remembers_its_start() {
+    for kind in [Fault::Kill, Fault::PowerLoss] {
+        let tally = duel_under(&[0, 1, 2], 50, |_| {
+            (0..3).map(|host| fault(20_000, kind, Target::Machine(host), 10_600)).collect()
+        });
+        assert!((10_600..20_000).contains(&tally.get("ms of a room's stall at most")), "{tally}");
+        assert_eq!(tally.get("findings of an outage"), RUNS);
+        assert_eq!(tally.get("findings of a lost record"), RUNS);
+        assert_eq!(tally.get("findings that blame a player"), 0);
+    }
+}
+
+#[test]
+fn a_player_who_is_silent_or_slow_is_the_only_one_with_a_finding() {
+    for (behaviour, found) in [
+        (Behaviour::Silent, "findings of a silent player"),
+        (Behaviour::Slow, "findings of a game behind"),
+    ] {
+        let tally = sweep(3, RUNS, |cell, _| {
+            (cell.matches[0].players[1], cell.heal_at) = (behaviour, ms(40_000));
+        });
+        assert!(tally.get(found) >= RUNS, "{behaviour:?}: {tally}");
+        assert_eq!(tally.get("findings that blame a player"), tally.get(found), "{tally}");
+    }
+}
+
+#[test]
+fn stalls_on_a_lossy_udp_path_are_put_down_to_the_player() {
+    let tally = sweep(3, RUNS, |cell, _| {
+        (cell.transport, cell.heal_at) = (Transport::Udp { loss: 0.2 }, ms(60_000));
+    });
+    assert!(tally.get("findings that blame a player") >= RUNS, "{tally}");
+    assert_eq!(tally.get("stalls put down to a room"), 0, "{tally}");
 }

@@ -166,7 +166,7 @@ impl Edge {
                     }
                     Some(Aside::WantPings) => player.line.wants_pings = true,
                     Some(Aside::Stall(stall)) => self.forward_stall(now, id, stall),
-                    Some(Aside::Lag(turns)) => player.line.lag_turns = turns,
+                    Some(Aside::Lag(turns)) => self.forward_lag(id, turns),
                     None => self.on_action(now, id, action),
                 }
                 Ok(())

@@ -7,6 +7,7 @@ use crate::client::conn::{Client, Role};
 use crate::feed::{FeedKey, FeedState};
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::Stall;
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::line::{Endpoint, Sample};
 use ironfield_protocol::upstream::{FeedId, ToHost};
 use ironfield_protocol::{Seat, Time};
@@ -14,6 +15,9 @@ use std::time::Duration;
 
 /// The most stalls that one player passes on between two samples. By then its minute is rough.
 const STALLS_PER_SAMPLE_MAX: u8 = 5;
+
+/// The same for its lags. The SDKs tell of a greater one at most once in 2 s.
+const LAGS_PER_SAMPLE_MAX: u8 = 5;
 
 /// A new leader is told of the stalls that ended this recently. The old one may not have had or shared them.
 const STALLS_RETOLD_FOR_MS: u32 = 5000;
@@ -33,8 +37,9 @@ pub struct Reading {
 pub struct Line {
     /// Whether it has asked for pings. Such a client reports its own stalls.
     pub wants_pings: bool,
-    pub lag_turns: u16,
+    lag_turns: u16,
     stalls: u8,
+    lags: u8,
     last_stalls: Vec<Reported>,
     packets: u32,
     lost: u16,
@@ -76,7 +81,8 @@ impl Edge {
         let packets = reading.packets.wrapping_sub(line.packets);
         // The count falls when a packet turns up after all.
         let lost = reading.lost.wrapping_sub(line.lost).cast_signed().max(0).cast_unsigned();
-        (line.packets, line.lost, line.stalls) = (reading.packets, line.lost.wrapping_add(lost), 0);
+        (line.packets, line.lost) = (reading.packets, line.lost.wrapping_add(lost));
+        (line.stalls, line.lags) = (0, 0);
         let sample = Sample {
             endpoint: reading.endpoint,
             round_trip_ms: reading.round_trip.as_millis().clamp(1, u16::MAX.into()) as u16,
@@ -104,6 +110,24 @@ impl Edge {
         kept.push(Reported { at: now, stall, left_late });
         kept.drain(..kept.len().saturating_sub(STALLS_PER_SAMPLE_MAX.into()));
         self.tell_leader(key, |feed| ToHost::Stall { feed, seat, stall, left_late });
+    }
+
+    /// Passes on how far a player's game has been behind, if that has grown. The next sample
+    /// may find that it has caught up.
+    pub(crate) fn forward_lag(&mut self, id: ConnId, turns: u16) {
+        let client = self.conns.get_mut_quietly(id).and_then(|conn| conn.client());
+        let Some(Client { feed: key, role: Role::Player(player), .. }) = client else { return };
+        let (key, seat, line) = (*key, player.seat, &mut player.line);
+        let has_grown = turns > std::mem::replace(&mut line.lag_turns, turns);
+        if !has_grown || line.lags == LAGS_PER_SAMPLE_MAX {
+            return;
+        }
+        line.lags += 1;
+        if let FeedState::Open(route) = self.feeds[key].state
+            && let Some(needs) = Needs::met_by(self.upstream(route).format)
+        {
+            self.tell_leader(key, |feed| ToHost::Lag { needs, feed, seat, turns });
+        }
     }
 
     /// Tells a leader that has just opened the feed of its players' recent stalls. A timeline lists each once.

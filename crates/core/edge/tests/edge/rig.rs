@@ -396,6 +396,7 @@ impl Rig {
             | ToHost::Had { .. }
             | ToHost::SlowReader { .. }
             | ToHost::Overdue { .. }
+            | ToHost::Lag { .. }
             | ToHost::Relay { .. }
             | ToHost::CheckGroup { .. } => return,
         };

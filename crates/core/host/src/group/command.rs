@@ -5,7 +5,7 @@ use crate::group::hold::{Claims, Hold, KnownTurns, Waited};
 use crate::group::idempotency::TiedKey;
 use crate::ids::SegmentNumber;
 use ironfield_protocol::api::ArchivedSnapshot;
-use ironfield_protocol::format::{Needs, REHEARSAL, Since};
+use ironfield_protocol::format::{Needs, OptionalSince, REHEARSAL, Since};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, CutOffReason, Digest, MatchId, MatchSpec, Seat, frame};
@@ -20,8 +20,11 @@ pub struct Slot(pub u32);
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Command<'a> {
     /// The turns that closed at one moment. For each room that had something to save, it holds the
-    /// room's slot and then its framed record.
-    Records(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// room's slot and then its framed record. The number is that moment in Unix milliseconds, or 0 if no turn closed.
+    Records(
+        #[serde(with = "serde_bytes")] &'a [u8],
+        #[serde(default, with = "OptionalSince::<4>")] u64,
+    ),
     Create {
         id: MatchId,
         spec: MatchSpec,

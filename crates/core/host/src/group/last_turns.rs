@@ -120,7 +120,7 @@ pub fn apply(mut records: &[u8], format: Format, witnessed: &Witnessed, state: &
                 true
             });
             let entry = Bytes::from(entry);
-            _ = state.apply(Command::Records(&entry), format, &entry, |_, _| {});
+            _ = state.apply(Command::Records(&entry, 0), format, &entry, |_, _| {});
         }
     }
 }

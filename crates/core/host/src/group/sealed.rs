@@ -246,7 +246,9 @@ fn seal(mut state: State, log: &Log, witnessed: &Witnessed, newest: Format) -> S
         let Body::Command(encoded) = &entry.body else { continue };
         let Ok((format, command)) = newest.read_tagged(encoded) else { continue };
         match command {
-            Command::Records(records) => last_turns::apply(records, format, witnessed, &mut state),
+            Command::Records(records, _) => {
+                last_turns::apply(records, format, witnessed, &mut state)
+            }
             // A later match or key may have been answered too. Recorded turns are the same in any history.
             Command::Create { .. }
             | Command::Preload { .. }

@@ -129,6 +129,7 @@ impl Host {
                 | ToHost::Sample { feed, .. }
                 | ToHost::Stall { feed, .. }
                 | ToHost::Overdue { feed, .. }
+                | ToHost::Lag { feed, .. }
                 | ToHost::Login { feed, .. }
                 | ToHost::LateLink { feed, .. }
                 | ToHost::OtherHistory { feed, .. }

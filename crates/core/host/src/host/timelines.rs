@@ -1,9 +1,11 @@
 //! A host's part in its matches' timelines: sending notes, noticing standstills, tidying and answering the API.
 
 use crate::api::call::{Refusal, Reply, TimelineCopy};
+use crate::group::state::Hosted;
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::timeline::data::{Standstill, Timeline};
+use crate::timeline::roster::Roster;
 use crate::wire::TimelineMessage;
 use ironfield_protocol::{GroupId, MatchId, NodeId};
 use std::time::Duration;
@@ -68,8 +70,11 @@ impl Host {
     }
 
     /// This host's copy of a match's timeline. For tests.
-    pub fn timeline(&self, id: MatchId) -> Option<&Timeline> {
-        self.cx.timelines.get(id)
+    pub fn timeline(&self, id: MatchId) -> Option<Timeline> {
+        match self.copy_timeline(id) {
+            Ok(Reply::Timeline(copy)) => Some(copy.timeline),
+            _ => None,
+        }
     }
 
     /// Any replica answers, since a timeline is wanted most when its match has no leader.
@@ -79,12 +84,13 @@ impl Host {
             Some(Err(Refusal::Archived)) => return Err(Refusal::Archived),
             found => found.and_then(Result::ok),
         };
-        let timeline = self.timeline(id).cloned().or(hosted.map(|_| Timeline::default()));
-        let timeline = timeline.ok_or(Refusal::NoSuchMatch)?;
-        let standing = replica.and_then(Replica::active).zip(hosted).map(|(group, (_, hosted))| {
-            let since = group.idle_since(self.cx.now).filter(|_| hosted.expects_turns());
-            since.map(|since| self.cx.unix_ms_at(since))
+        let timeline = self.cx.timelines.get(id).cloned().or(hosted.map(|_| Timeline::default()));
+        let mut timeline = timeline.ok_or(Refusal::NoSuchMatch)?;
+        timeline.roster = hosted.map(|(_, Hosted { room, .. })| {
+            Box::new(Roster::new(room.spec(), room.turns(), room.result()))
         });
+        let active = replica.and_then(Replica::active).zip(hosted);
+        let standing = active.map(|(group, (_, hosted))| group.standing_since_ms(hosted, &self.cx));
         let (is_well, standing_since_ms) = (standing == Some(None), standing.flatten());
         Ok(Reply::Timeline(Box::new(TimelineCopy { timeline, standing_since_ms, is_well })))
     }

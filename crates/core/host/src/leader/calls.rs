@@ -246,7 +246,7 @@ impl Leading<'_> {
             }
         }
         let command =
-            if records.is_empty() { Command::Barrier } else { Command::Records(&records) };
+            if records.is_empty() { Command::Barrier } else { Command::Records(&records, 0) };
         let index = self.consensus.propose(&command, self.cx).expect("a leader that may propose");
         self.leader.waiters.by_index.extend(waiters.into_iter().map(|waiter| (index, waiter)));
     }

@@ -3,6 +3,7 @@
 use crate::feeds::{Feed, Page, feeds_max};
 use crate::group::command::{Command, Slot};
 use crate::ids::EdgeId;
+use crate::leader::absences::Loss;
 use crate::leader::state::{Leading, Led};
 use crate::leader::subscribers::Holder;
 use ironfield_protocol::client::Action;
@@ -98,6 +99,9 @@ impl Leading<'_> {
             {
                 return self.on_stall(slot, seat, stall, left_late);
             }
+            ToHost::Lag { seat, turns, .. } if subscribers.holder(seat) == Some(feed) => {
+                return self.on_lag(slot, seat, turns);
+            }
             ToHost::Overdue { turn, .. } => {
                 for (_, place) in subscribers.places.iter_mut() {
                     if place.holder.is_some_and(|holder| holder.feed == feed) {
@@ -155,18 +159,27 @@ impl Leading<'_> {
                 self.cx.out.edge(edge, &ToEdge::Displaced { feed: id, seat, conn });
             }
             ToHost::Detach { seat, conn, silent_ms, .. } => {
-                if subscribers.places[seat].holder == Some(Holder { feed, conn }) {
-                    subscribers.unseat(seat);
-                    sequencer.detach(now - Duration::from_millis(silent_ms.into()), seat);
+                let silence = Duration::from_millis(silent_ms.into());
+                let holder = &mut subscribers.places[seat].holder;
+                if holder.take_if(|it| *it == Holder { feed, conn }).is_some() {
+                    sequencer.detach(now - silence, seat);
+                    self.on_unseated(slot, seat, conn, Loss::Closed(silence));
+                } else {
+                    self.on_unseated(slot, seat, conn, Loss::Replaced(silence));
                 }
             }
             ToHost::Close { .. } => {
                 self.cx.feeds.rooms.remove(&feed);
                 subscribers.feeds.retain(|(other, _)| *other != feed);
+                let mut lost = Vec::new();
                 for (seat, place) in subscribers.places.iter_mut() {
-                    if place.holder.take_if(|holder| holder.feed == feed).is_some() {
+                    if let Some(holder) = place.holder.take_if(|holder| holder.feed == feed) {
                         sequencer.detach(now, seat);
+                        lost.push((seat, holder.conn));
                     }
+                }
+                for (seat, conn) in lost {
+                    self.on_unseated(slot, seat, conn, Loss::EdgeLost);
                 }
             }
             ToHost::Fetch { from, urgency, .. } => {
@@ -201,6 +214,7 @@ impl Leading<'_> {
             | ToHost::Signal { .. }
             | ToHost::Parts { .. }
             | ToHost::Stall { .. }
+            | ToHost::Lag { .. }
             | ToHost::Login { .. }
             | ToHost::LateLink { .. }
             | ToHost::OtherHistory { .. }
@@ -263,6 +277,7 @@ impl Leading<'_> {
             place.holder.replace(holder).filter(|&old| old != holder)
         };
         if let Some(welcome) = welcome {
+            self.on_seated(slot, seat, holder.conn, loser.map(|old| old.conn));
             self.tell_once_confirmed(holder.feed, slot, welcome);
         }
         let Some(Holder { feed, conn }) = loser else { return };

@@ -116,6 +116,8 @@ impl Leading<'_> {
         let now = self.cx.now;
         let (mut live, mut turns_per_s, mut rates, mut unarchived) = (0, 0, 0u64, 0);
         for (slot, hosted) in self.state.rooms() {
+            self.review_absences(slot, hosted);
+            self.review_lags(slot, hosted);
             if hosted.is_over() {
                 // An ended room closes no more turns, but a joiner may still be waiting for its
                 // snapshot.

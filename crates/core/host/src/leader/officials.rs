@@ -35,7 +35,7 @@ impl Leading<'_> {
         if !obeyed? {
             return Ok(());
         }
-        let index = self.consensus.propose(&Command::Records(&records), self.cx);
+        let index = self.consensus.propose(&Command::Records(&records, 0), self.cx);
         let index = index.expect("a leader that may propose");
         if let Some(seat) = order.seat() {
             led.subscribers.unseat(seat);

@@ -5,15 +5,18 @@ use crate::feeds::Feed;
 use crate::group::command::Slot;
 use crate::group::state::{Hosted, State};
 use crate::leader::state::{Leader, Leading};
-use crate::leader::subscribers::Place;
+use crate::leader::subscribers::{Place, Subscribers};
 use crate::timeline::data::Standstill;
-use crate::timeline::note::{Note, SeatStall, StartSecond, Wait};
+use crate::timeline::findings::NOTICED_LAG_MS;
+use crate::timeline::note::{Lag, Note, SeatStall, StartSecond, Wait};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{SeatPing, ServerMessage, Stall};
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::line::Sample;
 use ironfield_protocol::smoothness::is_stall;
 use ironfield_protocol::upstream::ToEdge;
-use ironfield_protocol::{Seat, frame};
+use ironfield_protocol::{MatchSpec, Seat, TurnNumber, frame};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A client's word on how long ago its stall ended is believed up to this.
@@ -29,15 +32,48 @@ fn start_second(started_unix_s: u64) -> StartSecond {
     (started_unix_s % 60) as StartSecond
 }
 
-/// The lag that a game has told of, or more if its hash reports show more. A game that hangs tells nothing.
-fn lag_turns(hosted: &Hosted, seat: Seat, place: &Place) -> u16 {
-    let told = place.holder.map_or(0, |_| place.lag_turns);
-    let unreported = hosted.room.unreported_turns(seat);
+/// How far a game is behind at the least, by its hash reports. A game that hangs tells nothing itself.
+fn overdue_turns(hosted: &Hosted, seat: Seat, place: &Place) -> u16 {
     let since_it_came = hosted.room.turns().saturating_sub(place.came_at);
-    told.max(unreported.min(since_it_came).try_into().unwrap_or(u16::MAX))
+    hosted.room.unreported_turns(seat).min(since_it_came).try_into().unwrap_or(u16::MAX)
+}
+
+/// For how many turns a seat has owed a hash, if that is overdue.
+fn turns_since_hash_was_due(hosted: &Hosted, seat: Seat, place: &Place) -> Option<u16> {
+    let room = &hosted.room;
+    let due =
+        room.reported_turn(seat).unwrap_or(0).max(place.came_at) + room.spec().hash_every_turns;
+    let turns = room.turns().saturating_sub(due).try_into().unwrap_or(u16::MAX);
+    (overdue_turns(hosted, seat, place) > 0).then_some(turns)
+}
+
+/// The lag that a game has told of, or more if its hash reports show more.
+fn lag_turns(hosted: &Hosted, seat: Seat, place: &Place) -> u16 {
+    place.holder.map_or(0, |_| place.lag_turns).max(overdue_turns(hosted, seat, place))
+}
+
+impl Place {
+    /// Whether the seat's edge fell silent, or was missing a turn, at about this turn.
+    pub(super) fn was_edge_lost_around(&self, turn: TurnNumber, spec: &MatchSpec) -> bool {
+        self.edge_lost_at.is_some_and(|lost_at| is_near(turn, lost_at, spec))
+    }
+}
+
+fn is_near(turn: TurnNumber, other: TurnNumber, spec: &MatchSpec) -> bool {
+    turn.abs_diff(other) <= EDGE_LOST_WITHIN_S * u32::from(spec.turn_hz)
 }
 
 impl Leader {
+    /// Adds the notes that still wait for a later entry, if this leader is handing over. It then saves no more, but has
+    /// led until now unless it has just been frozen.
+    pub fn confirm_notes_at_handover(&mut self, cx: &mut Context) {
+        if self.handover.is_some() && cx.now >= cx.unsure_until {
+            self.unconfirmed_notes
+                .drain(..)
+                .for_each(|(_, id, note)| cx.timelines.note(cx.now, id, note));
+        }
+    }
+
     /// Notes the stalls that this leader has not seen the end of.
     pub fn note_open_stalls(&self, state: &State, cx: &mut Context) {
         // A follower may have relayed the turns until then.
@@ -75,10 +111,12 @@ impl Leading<'_> {
         let holder = led.subscribers.places[seat].holder;
         let Some(holder) = holder.filter(|it| it.feed == feed && !hosted.is_over()) else { return };
         let place = &mut led.subscribers.places[seat];
-        (place.round_trip_ms, place.lag_turns) = (sample.round_trip_ms, sample.lag_turns);
+        let told_turns = sample.lag_turns;
+        (place.round_trip_ms, place.lag_turns) = (sample.round_trip_ms, told_turns);
         // A joiner that is still loading is behind, but does not lag.
         let is_playing = hosted.room.phase() == Phase::Playing && hosted.room.is_in_play(seat);
         sample.lag_turns = if is_playing { lag_turns(hosted, seat, place) } else { 0 };
+        let overdue = turns_since_hash_was_due(hosted, seat, place);
         let start = hosted.room.started_unix_s().filter(|_| is_playing).map(start_second);
         let (at_ms, conn) =
             (self.cx.unix_ms_at(self.cx.now), (holder.conn ^ holder.conn >> 16) as u16);
@@ -87,6 +125,49 @@ impl Leading<'_> {
             hosted.id,
             Note::Sample { at_ms, seat, conn, sample, start },
         );
+        if sample.lag_turns > 0 {
+            self.on_lag(slot, seat, told_turns);
+            self.note_lag(slot, seat, overdue.unwrap_or(0), false);
+        }
+    }
+
+    /// Takes a game's word that it has been this many turns behind.
+    pub(super) fn on_lag(&mut self, slot: Slot, seat: Seat, turns: u16) {
+        self.note_lag(slot, seat, turns, true);
+    }
+
+    /// Notes the connected seats whose hashes have become overdue, and how far behind those were that have caught up.
+    /// Samples note the time between.
+    pub(super) fn review_lags(&mut self, slot: Slot, hosted: &Hosted) {
+        let Some(led) = self.leader.led(slot) else { return };
+        let Subscribers { places, overdue, .. } = &mut led.subscribers;
+        let late = hosted.room.seats_with_overdue_hashes();
+        let connected = late.filter(|&seat| places[seat].holder.is_some());
+        let now = BTreeMap::from_iter(connected.filter_map(|seat| {
+            Some((seat, turns_since_hash_was_due(hosted, seat, &places[seat])?))
+        }));
+        let before = std::mem::replace(overdue, now);
+        let began = overdue.iter().filter(|(seat, _)| !before.contains_key(seat));
+        let ended = before.iter().filter(|(seat, _)| !overdue.contains_key(seat));
+        for (seat, turns) in Vec::from_iter(began.chain(ended).map(|(&seat, &turns)| (seat, turns)))
+        {
+            self.note_lag(slot, seat, turns, false);
+        }
+    }
+
+    fn note_lag(&mut self, slot: Slot, seat: Seat, turns: u16, is_told: bool) {
+        let Some(hosted) = self.state.get(slot).filter(|it| !it.is_over()) else { return };
+        // A client can claim any lag, but cannot be behind by more turns than there are.
+        let turns = turns.min(hosted.room.turns().try_into().unwrap_or(u16::MAX));
+        let lag_ms = (hosted.room.spec().period() * turns.into()).as_millis() as u64;
+        if let Some(needs) = Needs::met_by(self.cx.formats.in_use)
+            && lag_ms >= NOTICED_LAG_MS
+            && hosted.room.is_in_play(seat)
+        {
+            let until_ms = self.cx.unix_ms_at(self.cx.now);
+            let lag = Lag { from_ms: until_ms.saturating_sub(lag_ms), until_ms, turns, is_told };
+            self.cx.timelines.note(self.cx.now, hosted.id, Note::Lagged(needs, seat, lag));
+        }
     }
 
     /// While turns come, pings wait for them. An answer at once would cost a write, and wake the edge.
@@ -135,14 +216,12 @@ impl Leading<'_> {
         let until_ms =
             earlier(self.cx.unix_ms_at(self.cx.now), stall.ago_ms.min(REPORTED_WITHIN_MS));
         let wait = Wait { from_ms: earlier(until_ms, stall.wait_ms), until_ms, turn: stall.turn };
-        let near = EDGE_LOST_WITHIN_S * u32::from(hosted.room.spec().turn_hz);
-        let is_near = |turn| stall.turn.abs_diff(turn) <= near;
-        let place = &led.subscribers.places[seat];
+        let (place, spec) = (&led.subscribers.places[seat], hosted.room.spec());
         // A line that has brought a new connection and the turn in time is sound, so the old edge closed on it.
-        let was_sent_away = is_near(place.came_at)
+        let was_sent_away = is_near(stall.turn, place.came_at, spec)
             && !is_stall(Duration::from_millis(stall.wait_ms.into()), led.period, false);
         let is_edge_at_fault =
-            left_late || was_sent_away || place.edge_lost_at.is_some_and(is_near);
+            left_late || was_sent_away || place.was_edge_lost_around(stall.turn, spec);
         let was_blocked =
             self.leader.blocked_at.is_some_and(|at| self.cx.unix_ms_at(at) >= wait.from_ms);
         let stall =

@@ -72,6 +72,8 @@ pub(super) struct Led {
     pub(super) period: Duration,
     /// When its last turn was saved, or `NEVER` while no other is expected.
     pub(super) saved_at: Time,
+    /// When that turn closed by the log, if it was an earlier leader's and this replica did not see it come.
+    pub(super) unseen_close_ms: Option<u64>,
     /// The room's sequencer, or `None` while its recorded log is loading.
     pub(super) sequencer: Option<Box<Sequencer>>,
     pub(super) subscribers: Subscribers,

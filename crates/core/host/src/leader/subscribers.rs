@@ -3,6 +3,7 @@
 use crate::context::Context;
 use crate::feeds::Feed;
 use crate::group::state::SavedTurn;
+use crate::leader::absentees::Absentees;
 use ironfield_core_room::Room;
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::signal::SignalRate;
@@ -17,9 +18,16 @@ pub struct Subscribers {
     pub(super) feeds: Vec<(Feed, u64)>,
     pub(super) places: Box<PerSeat<Place>>,
     pub(super) signal_rates: BTreeMap<Seat, SignalRate>,
+    pub(super) absentees: Box<Absentees>,
+    /// How many turns each connected seat was behind at the last review, if its hashes were overdue.
+    pub(super) overdue: BTreeMap<Seat, u16>,
 }
 
 impl Subscribers {
+    pub(super) fn new(absentees: Absentees) -> Subscribers {
+        Subscribers { absentees: Box::new(absentees), ..Subscribers::default() }
+    }
+
     pub fn prefetch_feeds(&self, depth: Depth) {
         if depth == Depth::Entry {
             prefetch::value(&self.feeds[..]);
@@ -71,6 +79,8 @@ impl Subscribers {
     /// Takes the seat from the connection that holds it, because its pass is revoked.
     pub fn unseat(&mut self, seat: Seat) {
         self.places[seat].holder = None;
+        self.absentees.forget(seat);
+        self.overdue.remove(&seat);
     }
 
     /// The feed through which this seat's player is connected.
@@ -93,6 +103,8 @@ pub(super) struct Place {
     pub(super) epoch: Option<Epoch>,
     /// The turn at which its newest connection came, if that was under this leader. It owes no earlier report.
     pub(super) came_at: TurnNumber,
+    /// The generation of the last pass whose arrival this leader has noted in the timeline.
+    pub(super) arrived: Option<PassGeneration>,
     /// What the last sample of its line said.
     pub(super) round_trip_ms: u16,
     pub(super) lag_turns: u16,

@@ -4,6 +4,7 @@
 //! the whole grid later, because P9 (never faster) forbids making up for lost time. That must hold
 //! across leaders too, so every replica notes when the group's turns reached it.
 
+use crate::group::state::Hosted;
 use ironfield_protocol::Time;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,6 +16,9 @@ const SLACK: Duration = Duration::from_millis(4);
 /// Each period is longer by one part in this many: 0.9 s an hour. Clocks differ in rate by tens of
 /// parts in a million, so an exact period on a fast one would use up the 5 ms within minutes.
 const SLOWER_BY_ONE_IN: u32 = 4000;
+
+/// A replica that has just started gets the entries that it lacks within about this time.
+const CATCHES_UP_WITHIN: Duration = Duration::from_secs(2);
 
 /// The grid shared by those rooms of a group that have one rate.
 #[derive(Clone, Copy, Debug)]
@@ -113,6 +117,15 @@ impl Closings {
     /// When turns of any rate last closed.
     pub fn newest(&self) -> Time {
         self.by_rate.values().copied().max().unwrap_or(self.started)
+    }
+
+    /// When the last turn of a match that waits for another closed, by the log, unless this replica knows better. It does
+    /// not if it has read that turn at its start, or if the match is held while others go on. The log's date is by
+    /// another host's clock, so it is used only then.
+    pub fn unseen_close_ms(&self, hosted: &Hosted) -> Option<u64> {
+        let is_unseen = self.last(hosted.room.spec().turn_hz) - self.started < CATCHES_UP_WITHIN
+            || hosted.held.is_some();
+        Some(hosted.closed_ms).filter(|&ms| ms > 0 && is_unseen && hosted.expects_turns())
     }
 
     pub fn last(&self, turn_hz: u8) -> Time {

@@ -1,11 +1,16 @@
 //! One match's timeline, and the rules by which it grows and two copies of it merge.
 
+use super::connection::Connection;
+use super::lists::insert;
 use super::minutes::{Mark, MinuteCounts, Minutes};
 use super::note::{Leadership, Note, SeatStall, StartSecond, Wait};
+use super::roster::Roster;
 use super::spans::{Span, Spans};
+use super::troubles::Troubles;
 use ironfield_protocol::format::OptionalSince;
-use ironfield_protocol::line::{Endpoint, SAMPLE_EVERY};
+use ironfield_protocol::line::SAMPLE_EVERY;
 use ironfield_protocol::smoothness::{is_stall, minutes_of};
+use ironfield_protocol::timeline::Cause;
 use ironfield_protocol::{Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
@@ -22,14 +27,6 @@ const LEADERS_MAX: usize = 32;
 const CONNECTIONS_MAX: usize = 16;
 const STANDSTILLS_MAX: usize = 8;
 
-/// Two who speak of one moment may differ by this many turns: half a second of unsaved ones at the highest rate.
-const TURNS_APART_MAX: TurnNumber = 32;
-
-/// A new leader cannot know whose edge was lost. So a stall that begins this soon after a change of leader is the room's.
-const AFTERMATH_MS: u64 = 500;
-/// So is one that ends this soon before it, since its report waits for a packet to share.
-const REPORT_WAIT_MS: u64 = 1500;
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timeline {
     /// Up to the highest seat that has been heard of.
@@ -38,6 +35,9 @@ pub struct Timeline {
     pub leaders: Vec<Leadership>,
     standstills: Vec<Standstill>,
     start: Option<StartSecond>,
+    /// It is added to a copy that is read or archived.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub roster: Option<Box<Roster>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +48,8 @@ pub struct SeatTimeline {
     /// How many connections it has had, including those that are no longer listed.
     pub connection_count: u32,
     pub stalls: Vec<SeatStall>,
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub troubles: Troubles,
 }
 
 /// When a replica last saw a turn before the match stood still. A leader that has just restarted cannot know how
@@ -97,26 +99,6 @@ impl Standstill {
     }
 }
 
-/// One of a seat's connections, from its first sample until its last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Connection {
-    id: u16,
-    pub endpoint: Endpoint,
-    pub from_ms: u64,
-    pub until_ms: u64,
-}
-
-/// Where a seat's stall arose.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Cause {
-    /// The whole match waited, or its leader did.
-    Room,
-    Edge,
-    /// The servers were on time, so it was the player's line or device.
-    Player,
-}
-
 impl Timeline {
     /// Returns the player-minutes that the note has added.
     pub(crate) fn apply(&mut self, note: Note) -> MinuteCounts {
@@ -130,6 +112,7 @@ impl Timeline {
                     from_ms: at_ms,
                     until_ms: at_ms,
                 });
+                seat.troubles.end_absences(&seat.connections);
                 let span = Span {
                     samples: 1,
                     stalls: 0,
@@ -143,16 +126,32 @@ impl Timeline {
                 start.map(mark).unwrap_or_default()
             }
             Note::SeatStalled { seat, stall, start } => {
-                let mark = if self.cause(&stall) == Cause::Player {
-                    Mark::Rough
-                } else {
-                    Mark::RoughByServers
-                };
+                let mark = self.mark_of(&stall);
                 let (seat, Wait { from_ms, until_ms, .. }) = (self.seat(seat), stall.wait);
                 if seat.add_stall(stall) {
                     seat.spans.add(until_ms, Span { stalls: 1, ..Span::default() });
                 }
                 seat.minutes.mark(minutes(start, from_ms, until_ms), mark)
+            }
+            Note::Arrived(_, seat, arrival) => {
+                self.seat(seat).troubles.add_arrival(*arrival);
+                MinuteCounts::default()
+            }
+            Note::Absent { seat, absence, is_felt, .. } => {
+                let stall = absence.stall(absence.noticed_ms);
+                let (mark, start) = (self.mark_of(&stall), self.start);
+                let seat = self.seat(seat);
+                seat.troubles.add_absence(*absence);
+                seat.troubles.end_absences(&seat.connections);
+                let first = |start| minutes(start, absence.from_ms, absence.from_ms);
+                let start = start.filter(|_| is_felt && !absence.began_earlier);
+                start.map(|start| seat.minutes.mark(first(start), mark)).unwrap_or_default()
+            }
+            Note::Lagged(_, seat, lag) => {
+                let seat = self.seat(seat);
+                seat.troubles.add_lag(lag);
+                seat.spans.add(lag.until_ms, Span { lag_max_turns: lag.turns, ..Span::default() });
+                MinuteCounts::default()
             }
             Note::RoomStalled(wait) => self.add_stall(wait),
             Note::Led(leadership) => {
@@ -174,6 +173,7 @@ impl Timeline {
     /// Adds what only the other copy knows. Returns the player-minutes that neither had counted.
     pub fn merge(&mut self, other: Timeline) -> MinuteCounts {
         self.start = self.start.or(other.start);
+        self.roster = self.roster.take().into_iter().chain(other.roster).max_by_key(|it| it.turns);
         for (seat, theirs) in (0..=u8::MAX).map(Seat).zip(other.seats) {
             let ours = self.seat(seat);
             let count = ours.connection_count.max(theirs.connection_count);
@@ -181,6 +181,8 @@ impl Timeline {
             ours.spans.merge(theirs.spans);
             theirs.connections.into_iter().for_each(|it| ours.add_connection(it));
             theirs.stalls.into_iter().for_each(|it| _ = ours.add_stall(it));
+            ours.troubles.merge(theirs.troubles);
+            ours.troubles.end_absences(&ours.connections);
             ours.connection_count = count.max(ours.connections.len() as u32);
         }
         let mut counts = MinuteCounts::default();
@@ -193,30 +195,23 @@ impl Timeline {
         counts
     }
 
-    pub fn cause(&self, stall: &SeatStall) -> Cause {
-        let SeatStall { wait, is_edge_at_fault, is_leader_at_fault } = stall;
-        let shared_ms: u64 = self.stalls.iter().map(|stall| stall.overlap_ms(wait)).sum();
-        // A player that was sent away meanwhile may take much longer to come back than the room did.
-        let began_it = |turn: TurnNumber, until_ms, earlier_ms| {
-            turn.abs_diff(wait.turn) <= TURNS_APART_MAX
-                && (wait.from_ms.saturating_sub(earlier_ms)..=wait.until_ms).contains(&until_ms)
-        };
-        let led_to_it =
-            |it: &Leadership| it.turn.is_some_and(|turn| began_it(turn, it.at_ms, AFTERMATH_MS));
-        let before_its_report = wait.until_ms..wait.until_ms + REPORT_WAIT_MS;
-        if *is_leader_at_fault
-            || 2 * shared_ms > wait.len_ms()
-            || self.stalls.iter().any(|stall| began_it(stall.turn, stall.until_ms, 0))
-            || self.leaders.iter().any(led_to_it)
-        {
-            Cause::Room
-        } else if *is_edge_at_fault {
-            Cause::Edge
-        } else if self.leaders.iter().any(|it| before_its_report.contains(&it.at_ms)) {
-            Cause::Room
-        } else {
-            Cause::Player
+    /// When the oldest of its notes was made, unless that one may have given way to newer ones.
+    pub(super) fn began_ms(&self) -> Option<u64> {
+        let led = self.leaders.iter().map(|it| it.at_ms).min()?;
+        let sampled = self
+            .seats
+            .iter()
+            .filter_map(|it| it.spans.iter().next())
+            .map(|(time, _)| time)
+            .min_by_key(|it| it.start);
+        match sampled {
+            Some(time) if self.leaders.len() == LEADERS_MAX || time.end <= led => Some(time.start),
+            _ => (self.leaders.len() < LEADERS_MAX).then_some(led),
         }
+    }
+
+    fn mark_of(&self, stall: &SeatStall) -> Mark {
+        if self.cause(stall) == Cause::Player { Mark::Rough } else { Mark::RoughByServers }
     }
 
     fn seat(&mut self, seat: Seat) -> &mut SeatTimeline {
@@ -287,14 +282,4 @@ impl SeatTimeline {
 fn minutes(start: StartSecond, from_ms: u64, through_ms: u64) -> RangeInclusive<u64> {
     let shifted = |at_ms: u64| at_ms.saturating_sub(1000 * u64::from(start));
     minutes_of(shifted(from_ms), shifted(through_ms))
-}
-
-/// Puts `new` in a sorted list that lacks it. If that makes more than `max`, the one of least `worth` goes.
-fn insert<T: Ord>(list: &mut Vec<T>, new: T, max: usize, worth: impl Fn(&T) -> u64) {
-    if let Err(at) = list.binary_search(&new) {
-        list.insert(at, new);
-    }
-    if list.len() > max {
-        list.remove((0..list.len()).min_by_key(|&at| worth(&list[at])).unwrap_or(0));
-    }
 }

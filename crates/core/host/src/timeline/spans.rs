@@ -58,7 +58,11 @@ impl Spans {
         }
         for (time, theirs) in other.iter() {
             let ours = self.at(time.start);
-            *ours = Span { stalls: ours.stalls.max(theirs.stalls), ..theirs.max(*ours) };
+            *ours = Span {
+                stalls: ours.stalls.max(theirs.stalls),
+                lag_max_turns: ours.lag_max_turns.max(theirs.lag_max_turns),
+                ..theirs.max(*ours)
+            };
         }
     }
 

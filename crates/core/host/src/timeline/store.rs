@@ -88,7 +88,11 @@ impl Timelines {
     /// Takes a note of this host's own, as the match's leader.
     pub fn note(&mut self, now: Time, id: MatchId, note: Note) {
         let group = self.groups.entry(id.group()).or_default();
-        group.unsent.push((id, note));
+        // The next leader could only guess when this began, and would put it down to the failover.
+        if matches!(note, Note::Absent { .. }) {
+            group.send_at = now;
+        }
+        group.unsent.push((id, note.clone()));
         let counts = group.by_match.entry(id).or_default().apply(note);
         self.count(now, id.group(), counts);
     }

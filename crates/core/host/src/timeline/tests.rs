@@ -1,8 +1,9 @@
-use super::data::{Cause, Standstill, Timeline};
+use super::data::{Standstill, Timeline};
 use super::minutes::MinuteCounts;
 use super::note::{Leadership, Note, SeatStall, Wait};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::line::{Endpoint, Sample, Transport};
+use ironfield_protocol::timeline::Cause;
 use ironfield_protocol::{CellId, NodeId, Seat};
 
 /// The start of a minute, at which the match starts too.
@@ -66,9 +67,10 @@ fn a_bad_day_of_160_seats_stays_small_and_keeps_its_totals_and_its_longest_stall
 fn each_minute_counts_once_in_whichever_order_a_returning_player_is_heard_of() {
     let (before, back, outage) =
         (sample(0, 5, 1, 9), sample(0, 200, 2, 9), stall(0, wait(30_000, 170_000)));
-    assert_eq!(with([before, back, outage, outage]).1, [4, 4, 0]);
-    assert_eq!(with([before, outage, back]).1, [4, 4, 0]);
-    assert_eq!(with([before, back]).1, [2, 0, 0]);
+    let counts = |notes: &[&Note]| with(notes.iter().map(|&it| it.clone())).1;
+    assert_eq!(counts(&[&before, &back, &outage, &outage]), [4, 4, 0]);
+    assert_eq!(counts(&[&before, &outage, &back]), [4, 4, 0]);
+    assert_eq!(counts(&[&before, &back]), [2, 0, 0]);
 }
 
 #[test]

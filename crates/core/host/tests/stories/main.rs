@@ -9,6 +9,7 @@ mod decisions;
 mod departures;
 mod disbanding;
 mod feeds;
+mod findings;
 mod forgetting;
 mod founding;
 mod hold;

@@ -7,6 +7,7 @@ use ironfield_protocol::client::{Action, Stall};
 use ironfield_protocol::line::{Endpoint, Sample, Transport};
 use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{CellId, MatchId, NodeId, Seat, StateHash};
+use std::time::Duration;
 
 const SEAT: Seat = Seat(0);
 
@@ -132,4 +133,26 @@ fn a_rough_minute_outlives_the_restart_of_every_host_in_turn_and_then_expires() 
     assert_eq!(rough(&mut cell), [1; 3]);
     cell.idle_s(300);
     assert_eq!(rough(&mut cell), [0; 3]);
+}
+
+/// Removing a dead voter shrinks the majority, which commits the turns that the slowest follower lacks. A leader that
+/// slept on those let its followers relay them first, and ended the room's stall late.
+#[test]
+fn a_leader_does_not_sleep_on_turns_that_a_change_of_replicas_has_committed() {
+    let mut cell = Cell::new(4);
+    let (id, hosts @ [leader, slow, dead]) = cell.play();
+    let newcomer = (1..=4).map(NodeId).find(|host| !hosts.contains(host)).unwrap();
+    cell.sync_time = Duration::from_millis(15);
+    cell.stop(dead);
+    cell.lags.insert(slow, Duration::from_millis(250));
+    cell.call(leader, Call::GiveUp { host: dead, given_up: true }).unwrap();
+    for _ in 0..100 {
+        cell.ask_for_relay(newcomer, id, cell.turns.len());
+        cell.run_ms(100);
+    }
+    assert!(!cell.possible_members(leader, id).contains(&dead) && cell.relayed.len() > 50);
+    for (relayed_at, bytes) in &cell.relayed {
+        let (sent_at, _) = cell.turns.iter().find(|it| it.1 == *bytes).unwrap();
+        assert_eq!(*sent_at - *relayed_at, Duration::ZERO, "a follower had a turn first");
+    }
 }

@@ -388,6 +388,7 @@ impl Session {
                 live && self.caught_up,
                 was_interrupted,
             );
+            self.note_lag(spec.period());
         }
         let mut release = now;
         if let Some(spec) = self.spec.as_ref().filter(|_| live) {

@@ -16,6 +16,9 @@ const TELL_LAG_EVERY: Duration = Duration::from_secs(2);
 /// A game is not behind if one turn and this much more wait for it, as they may in the jitter buffer.
 const LAG_MIN: Duration = Duration::from_millis(250);
 
+/// A lag that is over is still told if it was this long.
+const PAST_LAG_MIN: Duration = Duration::from_secs(1);
+
 /// How one seat's player is doing. It is renewed every 5 s.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SeatStats {
@@ -35,6 +38,8 @@ pub(super) struct Smoothness {
     /// Whether the connection that holds the seat has worked since the last stall. If not, a report would be lost.
     pub is_primary_working: bool,
     told_lag: u16,
+    /// The most turns that have waited for the game since its lag was last told.
+    most_behind: TurnNumber,
     tell_lag_at: Time,
     pub pings: Vec<SeatPing>,
 }
@@ -91,6 +96,14 @@ impl Session {
         }
     }
 
+    /// Notes how many turns wait for the game. It may have caught up again before the next message leaves.
+    pub(super) fn note_lag(&mut self, period: Duration) {
+        let behind = self.head().saturating_sub(self.playback.played);
+        if self.caught_up && period * behind >= PAST_LAG_MIN {
+            self.smoothness.most_behind = self.smoothness.most_behind.max(behind);
+        }
+    }
+
     /// Adds what there is to tell, if a message is leaving anyway.
     pub(super) fn tell_of_smoothness(&mut self, now: Time, conn: ConnId) {
         let Some(spec) = self.spec.as_ref().filter(|_| self.out.is_sending_on(conn)) else {
@@ -108,9 +121,14 @@ impl Session {
         if now >= it.tell_lag_at && self.caught_up {
             it.tell_lag_at = now + TELL_LAG_EVERY;
             let lags = spec.period() * behind.saturating_sub(1) > LAG_MIN;
-            let lag = if lags { behind.try_into().unwrap_or(u16::MAX) } else { 0 };
-            if std::mem::replace(&mut it.told_lag, lag) != lag {
-                self.out.send_aside(now, conn, Aside::Lag(lag));
+            let present = if lags { behind } else { 0 };
+            let past = std::mem::take(&mut it.most_behind);
+            let past = Some(past).filter(|&turns| turns > present.max(it.told_lag.into()));
+            for turns in past.into_iter().chain([present]) {
+                let lag = turns.try_into().unwrap_or(u16::MAX);
+                if std::mem::replace(&mut it.told_lag, lag) != lag {
+                    self.out.send_aside(now, conn, Aside::Lag(lag));
+                }
             }
         }
     }

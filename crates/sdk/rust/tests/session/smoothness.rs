@@ -45,6 +45,17 @@ fn the_wait_of_a_lost_connection_is_reported_on_the_next() {
 }
 
 #[test]
+fn a_game_that_has_caught_up_before_its_next_message_still_tells_how_far_behind_it_was() {
+    let mut rig = Rig::playing(9);
+    rig.playing = false;
+    rig.live(0, 30);
+    rig.playing = true;
+    rig.live(0, 40);
+    let told = rig.conns[0].asides();
+    assert!(told.iter().any(|it| matches!(it, Aside::Lag(30..))), "{told:?}");
+}
+
+#[test]
 fn a_game_tells_when_it_is_behind_and_reads_every_seats_ping_and_lag() {
     let mut rig = Rig::playing(9);
     rig.playing = false;

@@ -7,15 +7,15 @@ use crate::rpc::leader::{AtCore, unexpected};
 use crate::{Error, Node, Result};
 use bytes::Bytes;
 use futures_util::future::join_all;
-use ironfield_core_host::timeline::data::{SeatTimeline, Timeline};
-use ironfield_core_host::timeline::note::Wait;
+use ironfield_core_host::timeline::data::Timeline;
+use ironfield_core_host::timeline::roster::Roster;
 use ironfield_core_host::timeline::survey::{Answer, Survey};
 use ironfield_core_host::{Call, Refusal, Reply};
+use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{MatchId, NodeInfo};
 use ironfield_server_archive::{Attachment, Attachments, Lookup};
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
 use std::time::Duration;
 
 /// How long a host gets to answer. One copy will do, and it is wanted most when other hosts are silent.
@@ -107,68 +107,20 @@ impl Node {
 
     /// The answer to `GET /v1/matches/{id}/timeline`.
     pub(crate) async fn timeline(&self, id: MatchId) -> Result<String> {
-        let (timeline, standing_since) =
-            self.call_cell(self.cell_to_read(id), &ReadTimeline(id)).await?;
+        let cell = self.cell_to_read(id);
+        let (mut timeline, standing_since) = self.call_cell(cell, &ReadTimeline(id)).await?;
+        // A timeline of format 3 or earlier has no roster. A match that stands still has no status to take it from.
+        if timeline.roster.is_none() && standing_since.is_none() {
+            let MatchStatus { spec, room, result, .. } = self.call_cell(cell, &Inspect(id)).await?;
+            timeline.roster =
+                Some(Box::new(Roster::new(&spec, room.turns, result.unwrap_or_default())));
+        }
+        let now_ms = ironfield_server_net::clock::unix_ms();
         // That of a large match takes tens of milliseconds to write.
         crate::matches::recorded::blocking(move || {
-            Ok(json_of(&timeline, standing_since).to_string())
+            serde_json::to_string(&timeline.report(standing_since, now_ms))
+                .map_err(Error::unavailable)
         })
         .await
     }
-}
-
-fn json_of(timeline: &Timeline, standing_since: Option<u64>) -> Value {
-    let leaders = timeline
-        .leaders
-        .iter()
-        .map(|it| json!({ "node": it.host, "from_unix_ms": it.at_ms, "failover": it.is_failover }));
-    json!({
-        "standing_since_unix_ms": standing_since,
-        "stalls": Value::from_iter(timeline.stalls.iter().map(json_of_wait)),
-        "leaders": Value::from_iter(leaders),
-        "seats": Value::from_iter(timeline.seats.iter().map(|seat| json_of_seat(seat, timeline))),
-    })
-}
-
-fn json_of_wait(wait: &Wait) -> Value {
-    json!({ "turn": wait.turn, "from_unix_ms": wait.from_ms, "until_unix_ms": wait.until_ms })
-}
-
-fn json_of_seat(seat: &SeatTimeline, timeline: &Timeline) -> Value {
-    let connections = seat.connections.iter().map(|it| {
-        json!({
-            "cell": it.endpoint.cell,
-            "edge": it.endpoint.edge,
-            "transport": it.endpoint.transport,
-            "from_unix_ms": it.from_ms,
-            "until_unix_ms": it.until_ms,
-        })
-    });
-    let stalls = seat.stalls.iter().map(|stall| {
-        let mut json = json_of_wait(&stall.wait);
-        json["cause"] = json!(timeline.cause(stall));
-        json
-    });
-    let spans = seat.spans.iter().map(|(time, span)| {
-        let mean = |sum: u32| (span.samples > 0).then(|| f64::from(sum) / f64::from(span.samples));
-        json!({
-            "from_unix_ms": time.start,
-            "until_unix_ms": time.end,
-            "round_trip_ms": mean(span.round_trip_sum_ms).map(|ms| ms.round() as u32),
-            "round_trip_max_ms": (span.samples > 0).then_some(span.round_trip_max_ms),
-            "loss_percent": mean(span.lost_sum_per_mille).map(|it| it.round() / 10.0),
-            "lag_max_turns": span.lag_max_turns,
-            "stalls": span.stalls,
-        })
-    });
-    let minutes = seat.minutes.total();
-    json!({
-        "minutes": minutes.played,
-        "rough_minutes": minutes.rough,
-        "rough_by_servers": minutes.rough_by_servers,
-        "reconnections": seat.connection_count.saturating_sub(1),
-        "connections": Value::from_iter(connections),
-        "stalls": Value::from_iter(stalls),
-        "spans": Value::from_iter(spans),
-    })
 }

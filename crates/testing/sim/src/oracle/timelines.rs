@@ -4,8 +4,9 @@ use super::model::MatchModel;
 use super::{Oracle, Verdict, require};
 use crate::edge::UNIX_S;
 use crate::scenario::FaultMode;
-use ironfield_core_host::timeline::data::{Cause, Timeline};
-use ironfield_protocol::{MatchId, Time};
+use ironfield_core_host::timeline::data::Timeline;
+use ironfield_protocol::timeline::{Blame, Cause, FindingKind, TimelineReport};
+use ironfield_protocol::{MatchId, Seat, Time};
 
 /// A wait that is this much over the period is a stall for certain.
 const CERTAIN_STALL_MS: u64 = 300;
@@ -23,6 +24,8 @@ impl Oracle {
             return;
         }
         self.judge(invents_no_stall(&self.models[room], timeline));
+        let report = timeline.report(None, u64::MAX);
+        self.judge(calls_no_stall_smooth(&report));
         if self.fault_mode == FaultMode::OneAtATime {
             self.judge(misses_no_stall(&self.models[room], timeline));
         }
@@ -57,14 +60,35 @@ impl Oracle {
             ("stalls put down to an edge", Cause::Edge),
             ("stalls put down to a player", Cause::Player),
         ] {
-            let felt = seats.iter().flat_map(|seat| &seat.stalls);
-            tally.add(name, felt.filter(|it| timeline.cause(it) == cause).count() as u64);
+            let felt = report.seats.iter().flat_map(|seat| &seat.stalls);
+            tally.add(name, felt.filter(|it| it.cause == cause).count() as u64);
         }
+        for (name, kind) in [
+            ("findings of an outage", FindingKind::Outage),
+            ("findings of a lost record", FindingKind::RecordLost),
+            ("findings of a game behind", FindingKind::GameBehind),
+            ("findings of a silent player", FindingKind::Silent),
+        ] {
+            tally.add(name, report.findings.iter().filter(|it| it.kind == kind).count() as u64);
+        }
+        let blamed = report.findings.iter().filter(|it| it.blame != Blame::Servers);
+        tally.add("findings that blame a player", blamed.count() as u64);
     }
 }
 
 fn unix_ms(time: Time) -> u64 {
     1000 * UNIX_S + time.as_nanos() / 1_000_000
+}
+
+fn calls_no_stall_smooth(report: &TimelineReport) -> Verdict {
+    let is_servers = report.findings.iter().any(|it| it.blame == Blame::Servers);
+    let is_told = (0..=u8::MAX).map(Seat).zip(&report.seats).all(|(seat, line)| {
+        let is_named = report.findings.iter().any(|it| it.seat == Some(seat));
+        line.stalls.iter().all(|it| is_named || is_servers && it.cause == Cause::Room)
+    });
+    require("timeline", is_told && (is_servers || report.stalls.is_empty()), || {
+        format!("a stall is in no finding: {report:?}")
+    })
 }
 
 fn invents_no_stall(model: &MatchModel, timeline: &Timeline) -> Verdict {

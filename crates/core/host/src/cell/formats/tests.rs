@@ -72,7 +72,7 @@ fn a_committed_entry_that_cannot_be_read_stops_the_host() {
         Format::FIRST.tagged(&Command::Compact { elapsed_s: 1, unix_s: 0, tablet_rows_min: None });
     for (command, why) in [
         (vec![OLD.0, 99], FormatError::Mismatch(OLD)),
-        (OLD.tagged(&Command::Records(&[0, 5, 0])), FormatError::Mismatch(OLD)),
+        (OLD.tagged(&Command::Records(&[0, 5, 0], 0)), FormatError::Mismatch(OLD)),
         (NEW.tagged(&Command::Barrier), FormatError::TooNew { found: NEW, newest: OLD }),
     ] {
         let (mut cx, state) = (context(), Format::FIRST.tagged(&State::default()));

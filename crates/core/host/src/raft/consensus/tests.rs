@@ -374,7 +374,7 @@ fn a_copied_log_is_grafted_only_onto_entries_that_lead_to_its_checkpoint() {
 fn leader_with_a_straggler() -> Rig {
     let mut rig = Rig::leader();
     for _ in 0..200 {
-        let index = rig.consensus.propose(&Command::Records(&[0; 10_000]), &rig.cx).unwrap();
+        let index = rig.consensus.propose(&Command::Records(&[0; 10_000], 0), &rig.cx).unwrap();
         rig.settle();
         rig.hear(2, saved_up_to(index));
     }
@@ -423,7 +423,7 @@ fn a_distant_follower_of_a_busy_group_catches_up_and_then_keeps_up() {
     let mut answers = std::collections::VecDeque::new();
     for ms in 0..6000 {
         if ms % 2 == 0 {
-            let index = rig.consensus.propose(&Command::Records(&[0; 10_000]), &rig.cx).unwrap();
+            let index = rig.consensus.propose(&Command::Records(&[0; 10_000], 0), &rig.cx).unwrap();
             rig.settle();
             rig.hear(2, saved_up_to(index));
         }

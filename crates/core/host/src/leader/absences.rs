@@ -1,0 +1,148 @@
+//! Notes in a match's timeline who has connected, and who has lost their connection, was waited for or was dropped.
+
+use crate::group::command::Slot;
+use crate::group::state::Hosted;
+use crate::leader::absentees::Gone;
+use crate::leader::state::Leading;
+use crate::timeline::note::{Absence, Arrival, Note};
+use ironfield_protocol::format::Needs;
+use ironfield_protocol::smoothness::is_stall;
+use ironfield_protocol::{Seat, TurnNumber};
+use std::time::Duration;
+
+/// A closed connection is noted only after this long. By then a `Leave` or an outcome that came just before is saved.
+const GOODBYE_SAVED_WITHIN_MS: u64 = 300;
+
+/// How a seat came to have no connection.
+#[derive(Clone, Copy)]
+pub(super) enum Loss {
+    /// The edge says that the connection has ended, after this long in silence.
+    Closed(Duration),
+    /// The same, of a connection that no longer held its seat.
+    Replaced(Duration),
+    /// The feed of the player's edge has closed.
+    EdgeLost,
+}
+
+impl Leading<'_> {
+    /// Takes a connection that has been given a seat, which `replaced` held until now.
+    pub(super) fn on_seated(&mut self, slot: Slot, seat: Seat, conn: u64, replaced: Option<u64>) {
+        let (Some(hosted), Some(led)) = (self.state.get(slot), self.leader.led(slot)) else {
+            return;
+        };
+        let Some(needs) = Needs::met_by(self.cx.formats.in_use) else { return };
+        let now_ms = self.cx.unix_ms_at(self.cx.now);
+        let generation = hosted.room.pass_generation(seat);
+        if led.subscribers.places[seat].arrived.replace(generation) != Some(generation) {
+            let player = hosted.room.player(seat).map(String::from);
+            let arrival = Box::new(Arrival { generation, at_ms: now_ms, player });
+            self.cx.timelines.note(self.cx.now, hosted.id, Note::Arrived(needs, seat, arrival));
+        }
+        let absentees = &mut led.subscribers.absentees;
+        absentees.unseen.remove(seat);
+        if let Some(old) = replaced.filter(|&old| old != conn) {
+            absentees.replaced.insert(seat, (old, now_ms));
+        }
+        let Some(Gone { conn: old, absence, noted }) = absentees.gone.remove(&seat) else { return };
+        let gap = Duration::from_millis(now_ms.saturating_sub(absence.from_ms));
+        let is_felt =
+            old != Some(conn) && hosted.expects_turns() && is_stall(gap, led.period, false);
+        if noted.is_some() || is_felt && hosted.room.whereabouts().expected.contains(seat) {
+            self.note_absence(hosted, seat, Absence { until_ms: Some(now_ms), ..absence }, false);
+        }
+    }
+
+    /// Takes the end of a connection that has held its seat.
+    pub(super) fn on_unseated(&mut self, slot: Slot, seat: Seat, conn: u64, loss: Loss) {
+        let (Some(hosted), Some(led)) = (self.state.get(slot), self.leader.led(slot)) else {
+            return;
+        };
+        if !hosted.room.whereabouts().expected.contains(seat) || hosted.is_over() {
+            return;
+        }
+        let silence = match loss {
+            Loss::Closed(silence) | Loss::Replaced(silence) => silence,
+            Loss::EdgeLost => Duration::ZERO,
+        };
+        let now_ms = self.cx.unix_ms_at(self.cx.now);
+        let silent_turns = silence.div_duration_f64(led.period) as TurnNumber;
+        let turn = hosted.room.turns().saturating_sub(silent_turns);
+        let turn = turn.max(hosted.room.reported_turn(seat).map_or(0, |it| it + 1));
+        let place = &led.subscribers.places[seat];
+        let mut absence = Absence {
+            from_ms: now_ms.saturating_sub(silence.as_millis() as u64),
+            turn,
+            noticed_ms: now_ms,
+            is_edge_at_fault: matches!(loss, Loss::EdgeLost)
+                || place.was_edge_lost_around(turn, hosted.room.spec()),
+            ..Absence::default()
+        };
+        let absentees = &mut led.subscribers.absentees;
+        if !matches!(loss, Loss::Replaced(_)) {
+            absentees.gone.insert(seat, Gone { conn: Some(conn), absence, noted: None });
+        } else if let Some(&(old, replaced_ms)) = absentees.replaced.get(&seat)
+            && old == conn
+            && absence.from_ms < replaced_ms
+        {
+            absentees.replaced.remove(&seat);
+            (absence.noticed_ms, absence.until_ms) = (replaced_ms - 1, Some(replaced_ms));
+            absence.has_paused_the_match = hosted.room.whereabouts().awaited.contains(seat);
+            self.note_absence(hosted, seat, absence, false);
+        }
+    }
+
+    /// Notes what has changed for the players who are away. It is called twice a second.
+    pub(super) fn review_absences(&mut self, slot: Slot, hosted: &Hosted) {
+        let Some(led) = self.leader.led(slot) else { return };
+        let (absentees, seats) = (&mut led.subscribers.absentees, hosted.room.whereabouts());
+        for seat in (absentees.unseen & seats.missing).iter() {
+            absentees.unseen.remove(seat);
+            // The player of a pass that has just been reissued has yet to come.
+            let line = self.cx.timelines.get(hosted.id).and_then(|it| it.seats.get(seat.index()));
+            let last = line.and_then(|it| it.troubles.arrivals.last());
+            if last.is_some_and(|it| it.generation < hosted.room.pass_generation(seat)) {
+                continue;
+            }
+            let began_earlier = absentees.missing_at_takeover.contains(seat);
+            // One who was there until then may have been on the lost leader's edge.
+            let absence = Absence {
+                began_earlier,
+                is_edge_at_fault: !began_earlier,
+                ..absentees.at_takeover
+            };
+            absentees.gone.insert(seat, Gone { conn: None, absence, noted: None });
+        }
+        let now_ms = self.cx.unix_ms_at(self.cx.now);
+        let mut news = Vec::new();
+        for (&seat, Gone { absence, noted, .. }) in &mut absentees.gone {
+            // An edge that opens its feed again brings its players back with it, so that loss gets the room's grace.
+            let is_saved = seats.missing.contains(seat);
+            let is_certain = !absence.is_edge_at_fault
+                && seats.expected.contains(seat)
+                && hosted.may_go_on()
+                && now_ms >= absence.noticed_ms + GOODBYE_SAVED_WITHIN_MS;
+            absence.has_paused_the_match |= seats.awaited.contains(seat);
+            if seats.dropped.contains(seat) {
+                absence.dropped_ms.get_or_insert(now_ms);
+            }
+            if (is_saved || is_certain) && noted.replace(*absence) != Some(*absence) {
+                news.push((seat, *absence, is_saved));
+            }
+        }
+        for (seat, absence, is_saved) in news {
+            self.note_absence(hosted, seat, absence, is_saved);
+        }
+    }
+
+    /// A leader that has been deposed sees its players go too. So an absence that the log does not show waits for proof
+    /// that this host still leads.
+    fn note_absence(&mut self, hosted: &Hosted, seat: Seat, absence: Absence, is_saved: bool) {
+        let Some(needs) = Needs::met_by(self.cx.formats.in_use) else { return };
+        let is_felt = hosted.expects_turns() || absence.has_paused_the_match;
+        let note = Note::Absent { needs, seat, absence: Box::new(absence), is_felt };
+        match is_saved {
+            true => self.cx.timelines.note(self.cx.now, hosted.id, note),
+            false => self.leader.unconfirmed_notes.push_back((None, hosted.id, note)),
+        }
+    }
+}
