@@ -1,15 +1,13 @@
-// A player says "it lagged", and support finds out why in the console. SCREENSHOTS names a folder for pictures.
+// A player says "it lagged", and support finds out why in the console.
 
-import assert from "node:assert/strict";
 import { Agent } from "node:https";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Page } from "playwright-core";
 import WebSocket from "ws";
 import type { Timeline } from "../console/src/timeline/wire.js";
 import type { Cluster } from "../console/src/wire.js";
 import type { Pass } from "../sdk/src/index.js";
-import { follow, openPage } from "./support/browser.js";
+import { checkAtEachWidth, follow, openPage } from "./support/browser.js";
 import { join } from "./support/player.js";
 import { Api, startHosts, until } from "./support/server.js";
 
@@ -38,18 +36,6 @@ async function archiveOthers({ url, key, ca }: Api, first: number): Promise<void
   const groups = async () => (await api.json<Cluster>("/v1/cluster")).groups;
   await until("all are archived", async () => (await groups()).every((it) => it.rooms === 0));
   agent.destroy();
-}
-
-async function checkAtEachWidth(page: Page, name: string): Promise<void> {
-  for (const width of [390, 1280]) {
-    await page.setViewportSize({ width, height: 800 });
-    const folder = process.env.SCREENSHOTS;
-    if (folder) await page.screenshot({ path: `${folder}/${name}-${width}.png`, fullPage: true });
-    assert.ok(
-      await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth),
-      `${name} is too wide`,
-    );
-  }
 }
 
 test("a complaint leads from a player's id to its cause, among 5,000 archived matches", async (t) => {
@@ -107,7 +93,7 @@ test("a complaint leads from a player's id to its cause, among 5,000 archived ma
   const finding = (cause: string, words: RegExp) =>
     page.locator(".findings li", { hasText: cause }).getByText(words).waitFor();
   await finding("Servers", /The whole match froze for [\d.]+ s/);
-  await finding("Player's line", /Wren-07 \(seat 1\) waited for [\d.]+ s .* connection broke/);
+  await finding("Player's line", /Wren-07 \(seat 1\) lost their connection for [\d.]+ s/);
   await page.locator("summary", { hasText: "Wren-07" }).click();
   await page
     .getByRole("cell", { name: /Waited .* line or device/ })

@@ -7,7 +7,7 @@ import type { Timeline } from "../console/src/timeline/wire.js";
 import type { Dev, Relative } from "../console/src/wire.js";
 import { referenceGame } from "../game/game.js";
 import type { Pass } from "../sdk/src/index.js";
-import { follow, openPage, press } from "./support/browser.js";
+import { card, follow, openPage, press } from "./support/browser.js";
 import { join } from "./support/player.js";
 import { startDev, startHosts, until } from "./support/server.js";
 
@@ -29,17 +29,36 @@ async function start(t: TestContext, body: object = {}) {
   return { hosts, api, passes, id, page, open, play };
 }
 
-const card = (page: Page, name: string) =>
-  page.locator(".card", { has: page.getByRole("heading", { name, exact: true }) });
+const NO_DETAILS = {
+  ...{ seat: null, player: null, node: null, times: 1, cost_ms: 0, reconnected: false },
+  ...{
+    dropped_unix_ms: null,
+    paused: false,
+    loss_percent: null,
+    round_trip_ms: null,
+    lag_ms: null,
+  },
+};
 
 /** Has the page read this timeline, of faults that real hosts could not be made to repeat. */
 function withTimeline(page: Page, change: (timeline: Timeline) => void = () => {}) {
-  const seat = { minutes: 1, rough_minutes: 0, rough_by_servers: 0, reconnections: 0 };
+  const seat = {
+    ...{ players: [], open: false, minutes: 1, rough_minutes: 0, rough_by_servers: 0 },
+    ...{
+      round_trip_ms: 1,
+      reconnections: 0,
+      stall_count: 0,
+      connections: [],
+      stalls: [],
+      spans: [],
+    },
+  };
   const json: Timeline = {
     standing_since_unix_ms: null,
+    findings: [],
     stalls: [],
     leaders: [{ node: 1, from_unix_ms: 0, failover: false }],
-    seats: Array.from({ length: 13 }, () => ({ ...seat, connections: [], stalls: [], spans: [] })),
+    seats: Array(13).fill(seat),
   };
   change(json);
   return page.route("**/timeline", (route) => route.fulfill({ json }));
@@ -192,26 +211,25 @@ test("a timeline names hosts that were down, and a connection that broke on a ba
     from_unix_ms: 1000 * from,
     until_unix_ms: 1000 * until,
   });
-  await withTimeline(page, ({ stalls, leaders, seats: [seat] }) => {
-    stalls.push({ ...during(10, 15), turn: 100 });
+  await withTimeline(page, ({ findings, leaders }) => {
     leaders.push({ node: 1, from_unix_ms: 16_000, failover: true });
-    seat!.stalls.push({ ...during(30, 32), turn: 250, cause: "player" });
-    for (const it of [during(0, 30), during(32, 40)])
-      seat!.connections.push({ ...it, cell: 0, edge: 1, transport: "tls" });
-    seat!.spans.push({
-      ...during(30, 35),
-      round_trip_ms: 1,
-      round_trip_max_ms: 90,
-      loss_percent: 3,
-      lag_max_turns: 0,
-      stalls: 1,
-    });
+    findings.push(
+      { ...NO_DETAILS, ...during(10, 15), kind: "outage", blame: "servers" },
+      {
+        ...NO_DETAILS,
+        ...during(30, 32),
+        kind: "connection_lost",
+        blame: "line",
+        seat: 0,
+        loss_percent: 3,
+      },
+    );
   });
   await open();
   const words = await card(page, "Timeline").innerText();
   for (const part of [
     /two of its three hosts were down/,
-    /connection broke.* lost 3%/,
+    /lost their connection.* lost 3%/,
     /0 changes of leader/,
   ]) {
     assert.match(words, part);

@@ -46,6 +46,15 @@ test("a game tells when it is behind, and reads every seat's ping and lag", (t) 
   for (const seat of [1, 99]) assert.deepEqual(client.seatStats(seat), { pingMs: null, lagMs: 0 });
 });
 
+test("a game that has caught up before its next message still tells how far behind it was", (t) => {
+  const { client, edge, turnAfter, play } = playing(t);
+  for (let turn = 1; turn < 30; turn++) turnAfter(100);
+  play();
+  client.send(Uint8Array.of(1));
+  const lags = framed({ kind: "lag", turns: 30 }, { kind: "lag", turns: 0 });
+  assert.deepEqual(edge.heardAll().filter(isAside), lags);
+});
+
 test("the time in which the seat was another game's is no stall", (t) => {
   const { client, edge, log, newest, play, turnAfter, wait } = playing(t);
   turnAfter(100);

@@ -8,11 +8,16 @@ const ANSWER_MS_MAX = { GET: 10_000, POST: 30_000 };
 type Headers = Record<string, string>;
 
 export class ApiError extends Error {
+  /** When one node cannot reach another, the server's message goes on with the whole chain of causes. */
+  readonly causes?: string;
+
   constructor(
     readonly status: number,
     message: string,
   ) {
-    super(message);
+    const chain = /^(.*? does not answer|.*?(?=: .*\(os error \d+\))): (.*)/s.exec(message);
+    super(chain ? `${chain[1]}.` : message);
+    this.causes = chain?.[2]!.replace(/ \(os error \d+\)/g, "");
   }
 }
 
@@ -26,7 +31,7 @@ export async function post<T>(path: string, body: object = {}, headers: Headers 
   return JSON.parse(text || "null");
 }
 
-/** Creates something once: until this succeeds, the same request has the same idempotency key. */
+/** Has something done once: until this succeeds, the same request has the same idempotency key. */
 export async function create<T>(path: string, body: object, occasion = ""): Promise<T> {
   const item = `ironfield-create-${path}-${occasion}-${JSON.stringify(body)}`;
   const key = sessionStorage.getItem(item) ?? crypto.getRandomValues(new Uint32Array(4)).join("-");

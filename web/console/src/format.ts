@@ -31,8 +31,19 @@ export function clock(seconds: number): string {
   return `${hours > 0 ? `${hours}:${two(minutes)}` : minutes}:${two(seconds % 60)}`;
 }
 
+export const day = (unixMs: number): string =>
+  new Date(unixMs).toLocaleDateString("en-GB", { dateStyle: "medium" });
+
+export const timeOfDay = (unixMs: number): string => new Date(unixMs).toLocaleTimeString("en-GB");
+
 export function date(unixS: number | null | undefined): string {
-  return unixS ? new Date(unixS * 1000).toLocaleString() : "–";
+  return unixS ? `${day(1000 * unixS)}, ${timeOfDay(1000 * unixS)}` : "–";
+}
+
+export function duration(ms: number): string {
+  if (ms < 1000) return `${Math.round(ms)} ms`;
+  if (ms < 60_000) return `${(ms / 1000).toFixed(1)} s`;
+  return ms < 600_000 ? `${Math.round(ms / 1000)} s` : `${Math.round(ms / 60_000)} min`;
 }
 
 export function age(seconds: number): string {

@@ -3,6 +3,8 @@ import { useEffect, useState } from "preact/hooks";
 export interface Fetched<T> {
   /** The last successful response, which is kept when a later request fails. */
   value?: T;
+  /** When that response came, in Unix milliseconds. */
+  at?: number;
   error?: Error;
 }
 
@@ -21,7 +23,7 @@ export function useFetched<T>(
     let timer: number | undefined;
     const run = async () => {
       const update = await load().then(
-        (value) => ({ value, error: undefined }),
+        (value) => ({ value, at: Date.now(), error: undefined }),
         (error: Error) => ({ error }),
       );
       if (!wanted) return;

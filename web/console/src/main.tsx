@@ -6,7 +6,7 @@ import { useEffect, useState } from "preact/hooks";
 import { ApiError } from "./api.js";
 import { CellContext, usePolledCell, type Cell } from "./cell.js";
 import { sentence } from "./format.js";
-import { useWindowValue } from "./hooks.js";
+import { useUnchangedFor, useWindowValue } from "./hooks.js";
 import { adoptKeyFromLink, dropKey, KEY_REFUSED, storedKey } from "./key.js";
 import { DivergencePage } from "./pages/divergence.js";
 import { LivePage } from "./pages/live.js";
@@ -18,8 +18,12 @@ import { ReplaysPage } from "./pages/replays.js";
 import { SignInPage } from "./pages/sign-in.js";
 import { Badge, Empty, Logo, Problem } from "./parts/basics.js";
 import { Health } from "./parts/health.js";
+import { Stale } from "./parts/stale.js";
 import { parseMatchId } from "./pasted.js";
 import { cellOf } from "./wire.js";
+
+/** A poll comes every second, and takes up to another while a host is silent. */
+const STALE_AFTER_MS = 3000;
 
 function App() {
   const key = useWindowValue("keychange", storedKey);
@@ -28,7 +32,9 @@ function App() {
 
 function Frame() {
   const [chosen, choose] = useState("");
-  const { value: cell, error } = usePolledCell(chosen);
+  const polled = usePolledCell(chosen);
+  const { value: cell, error } = polled;
+  const isStale = useUnchangedFor(cell, STALE_AFTER_MS) || error !== undefined;
   const fragment = useWindowValue("hashchange", () => location.hash);
   const route = parseRoute(fragment);
   useEffect(() => {
@@ -56,7 +62,7 @@ function Frame() {
           {cell?.dev && tab("play", "Play")}
         </nav>
         {cell && <CellPicker cell={cell} choose={choose} />}
-        <Health cell={cell} hasFailed={error !== undefined} />
+        <Health cell={cell} isStale={isStale} />
         {cell && cell.key.scope !== "operator" && (
           <Badge tone="idle">{sentence(cell.key.scope)} key</Badge>
         )}
@@ -68,7 +74,9 @@ function Frame() {
         <Problem error={error} />
         {cell && (
           <CellContext.Provider value={cell}>
-            <Page key={fragment} route={route} />
+            <Stale fetched={polled} isOverdue={isStale}>
+              <Page key={fragment} route={route} />
+            </Stale>
           </CellContext.Provider>
         )}
       </main>

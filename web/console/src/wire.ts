@@ -113,6 +113,7 @@ export interface MatchPage {
   unreachable: number[];
   unreachable_cells: number[];
   leaderless_groups: number;
+  cells_unconfirmed: boolean;
 }
 
 export interface Cluster {
@@ -183,6 +184,7 @@ export interface SearchPage {
   matches: MatchStatus[];
   next: string | null;
   incomplete_cells: number[];
+  cells_unconfirmed: boolean;
 }
 
 /** The answer to `GET /v1/key`. */

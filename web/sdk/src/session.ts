@@ -590,6 +590,8 @@ export class Session {
     }
     if (hasLeft && turn.number >= this.seatedFrom) this.departure = turn.number + 1;
     this.smoothness.turnArrived(now, turn, periodMs(spec), live && this.caughtUp);
+    if (this.caughtUp)
+      this.smoothness.noteBehind(turn.number + 1 - this.stream.playback.played, periodMs(spec));
     if (live) {
       const even = this.jitter.release(now, periodMs(spec));
       if (this.settings.jitterBuffer) release = even;

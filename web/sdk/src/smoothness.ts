@@ -10,6 +10,8 @@ const UNSENT_STALLS_MAX = 4;
 const TELL_LAG_EVERY_MS = 2000;
 /** A game is not behind if one turn and this much more wait for it, as they may in the jitter buffer. */
 const LAG_MS_MIN = 250;
+/** A lag that is over is still told if it was this long. */
+const PAST_LAG_MS_MIN = 1000;
 
 /** How one seat's player is doing. It is renewed every 5 s. */
 export interface SeatStats {
@@ -26,6 +28,8 @@ export class Smoothness {
   /** Whether the connection that holds the seat has worked since the last stall. If not, a report would be lost. */
   isPrimaryWorking = false;
   toldLag = 0;
+  /** The most turns that have waited for the game since its lag was last told. */
+  private mostBehind = 0;
   private tellLagAt = 0;
   /** When the last turn came, unless none is expected. */
   private lastTurnAt: number | null = null;
@@ -53,6 +57,11 @@ export class Smoothness {
     this.lastTurnAt = !this.isHalted && (isLive || from !== null) ? now : null;
   }
 
+  /** Notes how many turns wait for the game. It may have caught up again before the next message leaves. */
+  noteBehind(turns: number, periodMs: number): void {
+    if (turns * periodMs >= PAST_LAG_MS_MIN) this.mostBehind = Math.max(this.mostBehind, turns);
+  }
+
   /** Takes what there is to tell. `behind` is in turns, or `null` for a game that is still joining. */
   takeNews(now: number, periodMs: number, behind: number | null): ClientMessage[] {
     const news: ClientMessage[] = [];
@@ -61,9 +70,13 @@ export class Smoothness {
       news.push({ kind: "stall", turn, waitMs: whole(until - from), agoMs: whole(now - until) });
     }
     if (behind === null || now < this.tellLagAt) return news;
-    const turns = (behind - 1) * periodMs > LAG_MS_MIN ? Math.min(behind, 2 ** 16 - 1) : 0;
-    if (turns !== this.toldLag) news.push({ kind: "lag", turns });
-    [this.toldLag, this.tellLagAt] = [turns, now + TELL_LAG_EVERY_MS];
+    const present = (behind - 1) * periodMs > LAG_MS_MIN ? behind : 0;
+    const past = this.mostBehind > Math.max(present, this.toldLag) ? [this.mostBehind] : [];
+    for (const turns of [...past, present].map((it) => Math.min(it, 2 ** 16 - 1))) {
+      if (turns !== this.toldLag) news.push({ kind: "lag", turns });
+      this.toldLag = turns;
+    }
+    [this.mostBehind, this.tellLagAt] = [0, now + TELL_LAG_EVERY_MS];
     return news;
   }
 }

@@ -45,3 +45,19 @@ export const press = (page: Page, name: string) =>
   page.getByRole("button", { name, exact: true }).click();
 export const follow = (page: Page, name: string) =>
   page.getByRole("link", { name, exact: true }).click();
+
+export const card = (page: Page, name: string) =>
+  page.locator(".card", { has: page.getByRole("heading", { name, exact: true }) });
+
+/** Checks that the page fits a phone and a desktop, and saves pictures of it if SCREENSHOTS names a folder. */
+export async function checkAtEachWidth(page: Page, name: string): Promise<void> {
+  for (const width of [390, 1280]) {
+    await page.setViewportSize({ width, height: 800 });
+    const folder = process.env.SCREENSHOTS;
+    if (folder) await page.screenshot({ path: `${folder}/${name}-${width}.png`, fullPage: true });
+    assert.ok(
+      await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth),
+      `${name} is too wide`,
+    );
+  }
+}

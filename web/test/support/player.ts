@@ -6,7 +6,7 @@ import { Client, formatHash, hasEvent, Runner } from "../../sdk/src/index.js";
 import type { Dial, Notice, Pass, Turn } from "../../sdk/src/index.js";
 import type { Api } from "./server.js";
 
-/** A client that plays the reference game, and keeps what happened to it. */
+/** A client that plays the reference game, and keeps what happened to it. Its game loop stops while `hangs` is set. */
 export function join(
   t: TestContext,
   api: Api,
@@ -15,7 +15,14 @@ export function join(
   game = referenceGame,
 ) {
   const client = new Client(pass, { dial });
-  const seen = { client, notices: [] as Notice[], sent: [] as number[], first: -1, hash: "" };
+  const seen = {
+    client,
+    notices: [] as Notice[],
+    sent: [] as number[],
+    first: -1,
+    hash: "",
+    hangs: false,
+  };
   const step = (world: World, turn: Turn) => {
     game.step(world, turn);
     if (seen.first < 0) seen.first = turn.number;
@@ -23,6 +30,7 @@ export function join(
   };
   const runner = new Runner(client, { ...game, step });
   const timer = setInterval(() => {
+    if (seen.hangs) return;
     runner.advance();
     for (let notice; (notice = client.nextNotice());) seen.notices.push(notice);
   }, 10);

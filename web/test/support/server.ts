@@ -97,6 +97,8 @@ export interface Host {
   process: ChildProcess;
   /** Returns the cluster's API key of that scope. */
   keyOf(scope: string): string;
+  /** Starts it again on the same disk, once its process has ended. */
+  restart(): void;
 }
 
 /** Three hosts that speak only TLS: https, and wss. Their logs stay in target/web-logs. */
@@ -120,13 +122,19 @@ export async function startHosts(t: TestContext, ...more: string[]): Promise<Hos
   const hosts = places.map((place) => {
     const flags = { ...place, keys, data: join(folder, `host-${place.id}`), threads: 1 };
     const args = Object.entries(flags).map(([flag, value]) => `--${flag}=${value}`);
-    const log = openSync(join(logs, `host-${place.id}.log`), "w");
-    const process = spawn(binary, ["host", ...args, ...peers, ...more], {
-      stdio: ["ignore", log, log],
-      env,
-    });
-    closeSync(log);
-    return { id: place.id, api: new Api(`https://${place.api}`, key, ca), process, keyOf };
+    const start = (logMode: string) => {
+      const log = openSync(join(logs, `host-${place.id}.log`), logMode);
+      const process = spawn(binary, ["host", ...args, ...peers, ...more], {
+        stdio: ["ignore", log, log],
+        env,
+      });
+      closeSync(log);
+      return process;
+    };
+    const api = new Api(`https://${place.api}`, key, ca);
+    const restart = () => void (host.process = start("a"));
+    const host: Host = { id: place.id, api, process: start("w"), keyOf, restart };
+    return host;
   });
   t.after(async () => {
     await Promise.all(hosts.map((host) => stop(host.process, "SIGKILL")));

@@ -13,7 +13,7 @@ import {
   type Player,
 } from "../../../game/world.js";
 import { get, post } from "../api.js";
-import { count, matchName, sentence } from "../format.js";
+import { count, duration, matchName, sentence } from "../format.js";
 import { useFetched, useTicks } from "../hooks.js";
 import { LiveMatch } from "../live-match.js";
 import { Badge, Card, Empty, Facts, Heading, PhaseBadge, Problem } from "../parts/basics.js";
@@ -54,6 +54,23 @@ async function seatAgainstBots(): Promise<Pass> {
 
 const STATE_TONES = { joining: "info", live: "good", reconnecting: "warn", ended: "idle" } as const;
 
+/** How far behind the match the servers keep the holder of this pass. */
+function delayS(pass: Pass, match?: MatchStatus): number {
+  return match && pass.seat === null ? match.spec.spectator_delay_turns / match.spec.turn_hz : 0;
+}
+
+function DelayNotice({ live, match }: { live: LiveMatch; match: MatchStatus }) {
+  const seconds = delayS(live.pass, match);
+  if (seconds === 0 || isOver(match.room.phase)) return null;
+  const leftS = seconds - match.room.turns / match.spec.turn_hz;
+  return (
+    <div class="notice info">
+      Spectators see this match with a delay of {duration(1000 * seconds)}.
+      {leftS > 0 && ` Its first turn comes after ${duration(1000 * leftS)} more of play.`}
+    </div>
+  );
+}
+
 function State({ live: { state, pass }, match }: { live: LiveMatch; match?: MatchStatus }) {
   const phase = match?.room.phase;
   const standsStill = useStandsStill(pass.match_id);
@@ -68,6 +85,7 @@ function State({ live: { state, pass }, match }: { live: LiveMatch; match?: Matc
   ) {
     return <PhaseBadge match={match} />;
   }
+  if (state === "live" && delayS(pass, match) > 0) return <Badge tone="info">Delayed</Badge>;
   return <Badge tone={STATE_TONES[state]}>{sentence(state)}</Badge>;
 }
 
@@ -106,6 +124,7 @@ function Live({ live }: { live: LiveMatch }) {
         )}
       </Heading>
       {state instanceof Error && <Problem error={state} />}
+      {match && <DelayNotice live={live} match={match} />}
       <div class="columns aside">
         <Card>{live.isReferenceGame ? <Battle live={live} /> : <OtherGame />}</Card>
         <div class="stack">

@@ -19,9 +19,10 @@ import { Action, Badge, Card, Empty, Facts, Metric, Heading } from "../parts/bas
 import { PhaseBadge, Problem, SeatName, Table, type Tone } from "../parts/basics.js";
 import { MatchFaults } from "../parts/dev.js";
 import { StartOrPause, Players, Times } from "../parts/officials.js";
-import { Family, ForkMatch, SuspendMatch } from "../parts/saves.js";
+import { Family, ForkMatch, HowToGoOn, SuspendMatch, useForks } from "../parts/saves.js";
+import { Stale } from "../parts/stale.js";
 import { TimelineCard } from "../timeline/card.js";
-import type { CutOff, Divergence, MatchStatus, Phase, SeatStatus } from "../wire.js";
+import type { CutOff, Divergence, MatchStatus, Phase, Relative, SeatStatus } from "../wire.js";
 import { groupOf, isOver } from "../wire.js";
 
 const REFRESH_MS = 1000;
@@ -41,7 +42,9 @@ export function useStandsStill(id: string): boolean {
 }
 
 export function MatchPage({ id }: { id: string }) {
-  const { value: match, error } = useMatch(id);
+  const fetched = useMatch(id);
+  const { value: match, error } = fetched;
+  const forks = useForks(id);
   const standsStill = useStandsStill(id) && !(match && isOver(match.room.phase));
   const trouble = (
     <>
@@ -63,6 +66,7 @@ export function MatchPage({ id }: { id: string }) {
     );
   const { room, spec, leader } = match;
   const connected = room.seats.filter((seat) => presenceOf(seat, room.phase).connected).length;
+  const open = room.seats.filter((seat) => seat.presence === "open").length;
   const title = (
     <>
       {matchName(match)}{" "}
@@ -70,7 +74,7 @@ export function MatchPage({ id }: { id: string }) {
     </>
   );
   return (
-    <>
+    <Stale fetched={fetched}>
       <Heading title={title} about={<span class="mono">{id}</span>}>
         {isOver(room.phase) ? <EndedActions match={match} /> : <LiveActions match={match} />}
       </Heading>
@@ -81,7 +85,7 @@ export function MatchPage({ id }: { id: string }) {
           itself once its players have confirmed its turns.
         </div>
       )}
-      {match.cut_off && <CutOffNotice cutOff={match.cut_off} />}
+      {match.cut_off && <CutOffNotice cutOff={match.cut_off} forks={forks} />}
       <div class="columns four">
         <Card>
           <Metric name="Turns" note={`${spec.turn_hz} a second`}>
@@ -94,7 +98,10 @@ export function MatchPage({ id }: { id: string }) {
           </Metric>
         </Card>
         <Card>
-          <Metric name="Connected" note={`of ${spec.seats} seats`}>
+          <Metric
+            name="Connected"
+            note={`of ${plural(spec.seats, "seat")}${open > 0 ? `, ${count(open)} open` : ""}`}
+          >
             {standsStill ? "–" : connected}
           </Metric>
         </Card>
@@ -107,18 +114,18 @@ export function MatchPage({ id }: { id: string }) {
       <TimelineCard id={id} match={match} />
       <div class="columns aside">
         <div class="stack">
-          <Players match={match} />
+          <Players match={match} forks={forks} />
           {standsStill || <Seats match={match} />}
           <Divergences match={match} />
         </div>
         <div class="stack">
           <Times match={match} />
-          <Family match={match} />
+          <Family parent={match.parent} forks={forks} />
           <Snapshots match={match} />
           <Settings match={match} />
         </div>
       </div>
-    </>
+    </Stale>
   );
 }
 
@@ -128,13 +135,14 @@ const CUT_OFF_REASONS: Record<CutOff["reason"], string> = {
   unconfirmed: "After the hosts restarted, no player came back to confirm their turns.",
 };
 
-function CutOffNotice({ cutOff: { turns, reason, ahead, confirming } }: { cutOff: CutOff }) {
+function CutOffNotice({ cutOff, forks }: { cutOff: CutOff; forks?: Relative[] }) {
+  const { turns, reason, ahead, confirming } = cutOff;
   return (
     <div class="notice warn">
       Cut off after {plural(turns, "turn")}, with no result. {CUT_OFF_REASONS[reason]}
       {ahead.length > 0 && ` Claimed more turns: ${seatList(ahead)}.`}
-      {confirming.length > 0 && ` Confirmed the hosts' turns: ${seatList(confirming)}.`} To go on,
-      fork it.
+      {confirming.length > 0 && ` Confirmed the hosts' turns: ${seatList(confirming)}.`}{" "}
+      <HowToGoOn forks={forks} />
     </div>
   );
 }

@@ -5,7 +5,8 @@ import { useMayManageMatches } from "../cell.js";
 import { clock, count, matchName, plural, searchFor, sentence, SEATS_LISTED } from "../format.js";
 import { useFetched, usePageParameters, useSettled } from "../hooks.js";
 import { Badge, Card, Empty, Heading, PhaseBadge, Problem, Table } from "../parts/basics.js";
-import { Pager, pagingIn, type Paging } from "../parts/pager.js";
+import { Pager, pagingIn, UnconfirmedCells, type Paging } from "../parts/pager.js";
+import { Stale } from "../parts/stale.js";
 import { isOver, PHASES, type MatchPage, type MatchStatus } from "../wire.js";
 import { presenceOf } from "./match.js";
 
@@ -50,13 +51,15 @@ interface Position extends Paging {
 function Pages({ search, phase, cursors, setCursors }: Position) {
   const after = cursors.at(-1) ?? "";
   const load = () => loadPage(search, phase, after);
-  const { value: page, error } = useFetched(load, [after], REFRESH_MS);
+  const fetched = useFetched(load, [after], REFRESH_MS);
+  const { value: page, error } = fetched;
   if (!page) return <Problem error={error} />;
   const next = page.next === after ? null : page.next;
   const gaps = page.unreachable_cells.length + page.unreachable.length + page.leaderless_groups;
   return (
-    <>
+    <Stale fetched={fetched}>
       <Problem error={error} />
+      <UnconfirmedCells page={page} />
       {page.unreachable_cells.length > 0 && (
         <div class="notice warn">
           Cell {page.unreachable_cells.join(", ")} did not answer. Its matches are missing.
@@ -76,7 +79,7 @@ function Pages({ search, phase, cursors, setCursors }: Position) {
       <Card>
         {page.matches.length > 0 ? (
           <MatchTable matches={page.matches} />
-        ) : gaps > 0 || error ? (
+        ) : gaps > 0 || page.cells_unconfirmed || error ? (
           <Empty title="None can be listed just now" />
         ) : search || phase || after ? (
           <Empty title="No match fits">
@@ -89,7 +92,13 @@ function Pages({ search, phase, cursors, setCursors }: Position) {
         )}
         <Pager {...{ cursors, setCursors, next }} />
       </Card>
-    </>
+      {search && (
+        <p class="dim">
+          Archived matches are not listed here.{" "}
+          <a href={`#/replays?${new URLSearchParams({ search })}`}>Look among the replays</a>
+        </p>
+      )}
+    </Stale>
   );
 }
 
@@ -106,6 +115,7 @@ async function loadPage(search: string, phase: string, after: string): Promise<M
     unreachable: [],
     unreachable_cells: [],
     leaderless_groups: 0,
+    cells_unconfirmed: false,
   };
   for (let asked = 0; asked < REQUESTS_PER_PAGE_MAX; asked++) {
     // One more than fits shows whether there is a next page.
@@ -117,6 +127,7 @@ async function loadPage(search: string, phase: string, after: string): Promise<M
     page.unreachable = [...new Set([...page.unreachable, ...more.unreachable])];
     page.unreachable_cells = [...new Set([...page.unreachable_cells, ...more.unreachable_cells])];
     page.leaderless_groups = Math.max(page.leaderless_groups, more.leaderless_groups);
+    page.cells_unconfirmed ||= more.cells_unconfirmed;
     page.next = more.next;
   }
   if (page.matches.splice(PAGE_ROWS).length > 0) page.next = page.matches.at(-1)!.id;

@@ -7,10 +7,13 @@ import { Badge, Card, Empty, Metric, Heading, Swatch, Table, type Tone } from ".
 import { Chart, nodeColour, ranked } from "../parts/chart.js";
 import { HostSwitch } from "../parts/dev.js";
 import { PlayMetrics } from "../parts/play.js";
+import { useIsStale } from "../parts/stale.js";
 import type { GroupStatus, NodeStatus } from "../wire.js";
 
 const GROUP_ROWS = 8;
 const GROUP_SQUARES_MAX = 4000;
+
+const UNKNOWN = <Badge tone="idle">Unknown</Badge>;
 
 export function OverviewPage() {
   const { cluster } = useCell();
@@ -96,6 +99,7 @@ function describeVersion({ version }: NodeStatus): string {
 function Nodes() {
   const { cluster, history } = useCell();
   const columns = ["#Matches led", "#Held", "#Clients", "#CPU", "#Memory", "#Up for", "#Version"];
+  const isStale = useIsStale();
   const metrics = (node: NodeStatus) => {
     if (node.state === "unreachable") return columns.map(() => "–");
     const cpu = history.at(-1)?.loads.get(node.info.id)?.cpuPercent;
@@ -120,7 +124,11 @@ function Nodes() {
               </span>
             </td>
             <td>
-              <Badge tone={NODE_TONES[node.state]}>{sentence(node.state)}</Badge>
+              {isStale ? (
+                UNKNOWN
+              ) : (
+                <Badge tone={NODE_TONES[node.state]}>{sentence(node.state)}</Badge>
+              )}
             </td>
             <td class="dim">{[node.info.machine, node.info.zone].filter(Boolean).join(" · ")}</td>
             {metrics(node).map((metric) => (
@@ -148,6 +156,7 @@ function healthOf(group: GroupStatus): { rank: number; tone: Tone; words: string
 }
 
 function Groups() {
+  const isStale = useIsStale();
   const groups = useCell()
     .cluster.groups.map((group) => ({ ...group, ...healthOf(group) }))
     .sort((a, b) => a.rank - b.rank || a.id.localeCompare(b.id));
@@ -162,7 +171,7 @@ function Groups() {
   const cut = groups.length > GROUP_ROWS;
   const note = `${count(healthy)} of ${count(groups.length)} healthy`;
   return (
-    <Card title="Groups" note={cut ? `${note} · the worst are listed first` : note}>
+    <Card title="Groups" note={!isStale && (cut ? `${note} · the worst are listed first` : note)}>
       {cut && (
         <div class={groups.length > 400 ? "squares dense" : "squares"}>
           {groups.slice(0, GROUP_SQUARES_MAX).map(({ id, tone, words }) => (
@@ -178,9 +187,7 @@ function Groups() {
                 {group.id}
               </a>
             </td>
-            <td>
-              <Badge tone={group.tone}>{group.words}</Badge>
-            </td>
+            <td>{isStale ? UNKNOWN : <Badge tone={group.tone}>{group.words}</Badge>}</td>
             <td>{group.leader === null ? "–" : `Host ${group.leader}`}</td>
             <td class="dim">{hostList(group.replicas)}</td>
             <td class="number">{group.term}</td>

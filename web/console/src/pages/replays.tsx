@@ -4,7 +4,8 @@ import { get } from "../api.js";
 import { clock, date, matchName, searchFor } from "../format.js";
 import { useFetched, usePageParameters, useSettled } from "../hooks.js";
 import { Badge, Card, Empty, Heading, PhaseBadge, Problem, Table } from "../parts/basics.js";
-import { Pager, pagingIn, type Paging } from "../parts/pager.js";
+import { Pager, pagingIn, UnconfirmedCells, type Paging } from "../parts/pager.js";
+import { Stale } from "../parts/stale.js";
 import type { MatchStatus, SearchPage } from "../wire.js";
 
 const PAGE_ROWS = 25;
@@ -19,9 +20,10 @@ export function ReplaysPage() {
       change({ [name]: event.currentTarget.value, after: "" }),
   });
   const [typed, first, last] = [field("search"), field("from"), field("to")];
-  const search = useSettled(searchFor(typed.value));
+  const player = field("player");
   const filter = {
-    search,
+    search: useSettled(searchFor(typed.value)),
+    player: useSettled(player.value.trim()),
     from: unixS(first.value, "00:00:00"),
     to: unixS(last.value, "23:59:59"),
   };
@@ -33,6 +35,12 @@ export function ReplaysPage() {
           placeholder="Search by player, label or id"
           aria-label="Search"
           {...typed}
+        />
+        <input
+          type="search"
+          placeholder="A player's whole id"
+          aria-label="Exact player"
+          {...player}
         />
         <label>
           From <input type="date" {...first} />
@@ -52,21 +60,19 @@ function unixS(day: string, time: string): string {
   return /^\d{9,10}$/.test(seconds) ? seconds : "";
 }
 
-type Filter = Record<"search" | "from" | "to", string>;
+type Filter = Record<"search" | "player" | "from" | "to", string>;
 
 function Pages({ filter, ...paging }: { filter: Filter } & Paging) {
   const cursor = paging.cursors.at(-1) ?? "";
   const query = { ...filter, over: "true", cursor, limit: String(PAGE_ROWS) };
-  const { value: page, error } = useFetched(
-    () => get<SearchPage>("/v1/search", query),
-    [cursor],
-    REFRESH_MS,
-  );
+  const fetched = useFetched(() => get<SearchPage>("/v1/search", query), [cursor], REFRESH_MS);
+  const { value: page, error } = fetched;
   if (!page) return <Problem error={error} />;
   const next = page.next === cursor ? null : page.next;
   return (
-    <>
+    <Stale fetched={fetched}>
       <Problem error={error} />
+      <UnconfirmedCells page={page} />
       {page.incomplete_cells.length > 0 && (
         <div class="notice warn">
           Matches of cell {page.incomplete_cells.join(", ")} may be missing. Hosts there do not
@@ -78,11 +84,14 @@ function Pages({ filter, ...paging }: { filter: Filter } & Paging) {
           <ReplayTable matches={page.matches} />
         ) : next ? (
           <Empty title="None found so far">Next searches further back.</Empty>
-        ) : page.incomplete_cells.length > 0 && !Object.values(filter).some(Boolean) ? (
+        ) : (page.incomplete_cells.length > 0 || page.cells_unconfirmed) &&
+          !Object.values(filter).some(Boolean) ? (
           <Empty title="None can be listed just now" />
         ) : cursor || Object.values(filter).some(Boolean) ? (
           <Empty title="No replay fits">
-            <a href={`#/matches?${new URLSearchParams({ search: filter.search })}`}>
+            <a
+              href={`#/matches?${new URLSearchParams({ search: filter.search || filter.player })}`}
+            >
               Look among the live matches
             </a>
           </Empty>
@@ -91,7 +100,7 @@ function Pages({ filter, ...paging }: { filter: Filter } & Paging) {
         )}
         <Pager {...paging} next={next} />
       </Card>
-    </>
+    </Stale>
   );
 }
 

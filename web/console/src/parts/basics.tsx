@@ -2,7 +2,9 @@
 
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
+import { ApiError } from "../api.js";
 import { sentence } from "../format.js";
+import { useWindowValue } from "../hooks.js";
 import { seatColour } from "../../../game/view/palette.js";
 import { isSuspended, type MatchStatus, type Phase } from "../wire.js";
 
@@ -132,14 +134,13 @@ export function Empty({ title, children }: { title: string } & Children) {
 
 export function Problem({ error }: { error?: Error }) {
   if (!error) return null;
-  // When one node cannot reach another, the message goes on with the whole chain of causes.
-  const unreached = /^(.* does not answer): (.*)/s.exec(error.message);
+  const causes = error instanceof ApiError ? error.causes : undefined;
   return (
     <div class="notice bad" role="alert">
-      {unreached ? (
+      {causes ? (
         <details>
-          <summary>{sentence(unreached[1]!)}.</summary>
-          {unreached[2]}
+          <summary>{sentence(error.message)}</summary>
+          {causes}
         </details>
       ) : (
         sentence(error.message)
@@ -148,25 +149,38 @@ export function Problem({ error }: { error?: Error }) {
   );
 }
 
-/** A button may turn into its opposite, so it ignores clicks for this long after its action too. */
+/**
+ * An action changes the page, so a second click may land on another button, or on one that has turned into its
+ * opposite. All buttons therefore ignore clicks for this long after any action begins, and after it ends.
+ */
 const SETTLE_MS = 1000;
+
+let settling = 0;
+
+function settle(): void {
+  const add = (change: number) => ((settling += change), dispatchEvent(new Event("settling")));
+  add(1);
+  setTimeout(() => add(-1), SETTLE_MS);
+}
 
 /**
  * A button for an asynchronous action, which reports a failure. It ignores clicks while the action
  * runs, but is not `disabled`, since that would take the focus from it.
  */
 export function Action(props: { run: () => Promise<unknown>; class?: string } & Children) {
-  const [busy, setBusy] = useState(false);
+  const [isRunning, setRunning] = useState(false);
+  const isSettling = useWindowValue("settling", () => settling > 0);
   const click = () => {
-    if (busy) return;
-    setBusy(true);
+    if (isRunning || settling > 0) return;
+    setRunning(true);
+    settle();
     props
       .run()
       .catch((error: Error) => alert(sentence(error.message)))
-      .finally(() => setTimeout(() => setBusy(false), SETTLE_MS));
+      .finally(() => (settle(), setRunning(false)));
   };
   return (
-    <button class={props.class} aria-disabled={busy} onClick={click}>
+    <button class={props.class} aria-disabled={isRunning || isSettling} onClick={click}>
       {props.children}
     </button>
   );

@@ -2,17 +2,11 @@
 
 import type { Cell } from "../cell.js";
 import { plural } from "../format.js";
-import { useUnchangedFor } from "../hooks.js";
 import type { Cluster } from "../wire.js";
 import { Badge, type Tone } from "./basics.js";
 
-/** A poll comes every second, and takes up to another while a host is silent. */
-const STALE_AFTER_MS = 3000;
-
-export function Health({ cell, hasFailed }: { cell?: Cell; hasFailed: boolean }) {
-  const isStale = useUnchangedFor(cell, STALE_AFTER_MS);
-  if (isStale || hasFailed)
-    return <Badge tone="bad">No contact with {server(cell?.cluster)}</Badge>;
+export function Health({ cell, isStale }: { cell?: Cell; isStale: boolean }) {
+  if (isStale) return <Badge tone="bad">No contact with {server(cell?.cluster)}</Badge>;
   if (!cell) return null;
   const [tone, words] = verdict(cell.cluster);
   return (

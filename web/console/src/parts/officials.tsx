@@ -1,12 +1,18 @@
 // An official's controls on a match's page, and the card that shows the players and the result.
 
-import type { Pass } from "ironfield";
 import { post } from "../api.js";
 import { useMayManageMatches } from "../cell.js";
 import { count, matchName, sentence, date } from "../format.js";
-import { keepPasses, validPasses } from "../passes.js";
-import { isSuspended, type Agreement, type MatchStatus, type SeatResult } from "../wire.js";
+import { issuePass, useLostPasses, validPasses } from "../passes.js";
+import {
+  isSuspended,
+  type Agreement,
+  type MatchStatus,
+  type Relative,
+  type SeatResult,
+} from "../wire.js";
 import { Action, Badge, Card, Facts, PhaseBadge, SeatName, Table, type Tone } from "./basics.js";
+import { HowToGoOn } from "./saves.js";
 
 const AGREEMENT_TONES: Record<Agreement, Tone> = {
   agreed: "good",
@@ -31,8 +37,9 @@ export function StartOrPause({ match: { id, room } }: { match: MatchStatus }) {
   return room.phase === "paused" ? <Action run={order("resume")}>Resume match</Action> : null;
 }
 
-export function Players({ match }: { match: MatchStatus }) {
+export function Players({ match, forks }: { match: MatchStatus; forks?: Relative[] }) {
   const mayManage = useMayManageMatches();
+  useLostPasses(match);
   const { id, result, room } = match;
   if (!result) return null;
   const isOver = room.end_reason !== null;
@@ -50,12 +57,7 @@ export function Players({ match }: { match: MatchStatus }) {
         : `Seat ${seat}'s pass will stop working, and snapshots that rest on its word will be withdrawn. What is its player's id from now on?`;
     const player = prompt(question, (order === "reissue" && result.seats[seat]?.player) || "");
     if (player === null) return;
-    const path = `/v1/matches/${id}/seats/${seat}/${order}`;
-    const { status, pass } = await post<{ status: MatchStatus; pass: Pass }>(path, {
-      ...(player ? { player } : {}),
-      ...(order === "reissue" ? seen(seat) : {}),
-    });
-    keepPasses(status, [pass]);
+    await issuePass(match, seat, order, player);
   };
   const agreement = isSuspended(match) ? null : result.agreement;
   const note = agreement && <Badge tone={AGREEMENT_TONES[agreement]}>{sentence(agreement)}</Badge>;
@@ -76,7 +78,7 @@ export function Players({ match }: { match: MatchStatus }) {
             <td class={seat.outcome === null ? "" : "mono"}>{describeOutcome(seat)}</td>
             {hasOrders && (
               <td>
-                <div class="actions">
+                <div class="actions orders">
                   {room.seats[index]?.vacant && (
                     <Action run={() => issue(index, "assign")}>Assign</Action>
                   )}
@@ -99,7 +101,9 @@ export function Players({ match }: { match: MatchStatus }) {
       )}
       {isSuspended(match) && (
         <footer>
-          <span>This result decides nothing. To go on, fork it.</span>
+          <span>
+            This result decides nothing. <HowToGoOn forks={forks} />
+          </span>
         </footer>
       )}
       {hasOrders &&
@@ -147,11 +151,13 @@ export function Times({ match: { result } }: { match: MatchStatus }) {
   );
 }
 
-/** Shows an outcome as text if it is printable ASCII, and otherwise in hexadecimal. */
+/** Shows an outcome as text if it is printable UTF-8, and otherwise in hexadecimal. */
 function describeOutcome({ outcome, removed, no_show, finished }: SeatResult): string {
   if (outcome === null) {
     return removed ? "Removed" : no_show ? "Never came" : finished ? "Finished" : "–";
   }
-  const text = outcome.replace(/../g, (byte) => String.fromCharCode(parseInt(byte, 16)));
-  return /^[ -~]*$/.test(text) ? `"${text}"` : outcome;
+  const bytes = Uint8Array.from(outcome.match(/../g) ?? [], (byte) => parseInt(byte, 16));
+  const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
+  // Invalid bytes decode as U+FFFD. Invisible characters could make two outcomes look the same.
+  return /[\p{C}\uFFFD]/u.test(text) ? outcome : `"${text}"`;
 }

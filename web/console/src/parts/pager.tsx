@@ -16,6 +16,16 @@ export function pagingIn(
   };
 }
 
+/** The notice on a page about all cells, if the servers may not know of them all. */
+export function UnconfirmedCells({ page }: { page: { cells_unconfirmed: boolean } }) {
+  if (!page.cells_unconfirmed) return null;
+  return (
+    <div class="notice warn">
+      The list of cells could not be confirmed with etcd, so a whole cell's matches may be missing.
+    </div>
+  );
+}
+
 export function Pager({ cursors, setCursors, next }: Paging & { next: string | null }) {
   if (cursors.length === 0 && !next) return null;
   return (

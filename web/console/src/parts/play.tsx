@@ -3,6 +3,7 @@
 import { useCell } from "../cell.js";
 import { count, hostList, plural } from "../format.js";
 import { Card, Metric, type Tone } from "./basics.js";
+import { useIsStale } from "./stale.js";
 
 /** The `busy_ratio` at which a cell refuses new matches. */
 const FULL_AT = 0.8;
@@ -11,6 +12,7 @@ const HOSTS_MIN = 3;
 
 export function PlayMetrics() {
   const { play, nodes } = useCell().cluster;
+  const isStale = useIsStale();
   if (!play) return null;
   const { smooth_share: smooth, matches_standing: standing, busy_ratio: busy } = play;
   const hosts = nodes.filter((node) => node.info.peer_address && node.state === "ready").length;
@@ -42,7 +44,13 @@ export function PlayMetrics() {
       </Card>
       <Card>
         <Metric name="Standing still" note="running, but no turn for 2 s">
-          <output class={standing > 0 ? "bad" : ""}>{plural(standing, "match", "matches")}</output>
+          {isStale ? (
+            "Unknown"
+          ) : (
+            <output class={standing > 0 ? "bad" : ""}>
+              {plural(standing, "match", "matches")}
+            </output>
+          )}
         </Metric>
       </Card>
       <Card>

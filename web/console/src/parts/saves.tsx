@@ -9,7 +9,7 @@ import { keepPasses } from "../passes.js";
 import type { MatchStatus, Relative } from "../wire.js";
 import { Action, Card, Table } from "./basics.js";
 
-const REFRESH_MS = 10_000;
+const REFRESH_MS = 5000;
 
 export function SuspendMatch({ match }: { match: MatchStatus }) {
   if (!["playing", "paused"].includes(match.room.phase)) return null;
@@ -42,13 +42,27 @@ export function ForkMatch({ match }: { match: MatchStatus }) {
   return <Action run={fork}>Fork</Action>;
 }
 
-export function Family({ match: { id, parent } }: { match: MatchStatus }) {
-  const listed = useFetched(
-    () => get<{ forks: Relative[] }>(`/v1/matches/${id}/forks`),
-    [id],
-    REFRESH_MS,
+/** A match's forks, once they are known. */
+export function useForks(id: string): Relative[] | undefined {
+  const load = () => get<{ forks: Relative[] }>(`/v1/matches/${id}/forks`);
+  return useFetched(load, [id], REFRESH_MS).value?.forks;
+}
+
+/** The advice for a match that stopped undecided. A second fork would split its players. */
+export function HowToGoOn({ forks }: { forks?: Relative[] }) {
+  if (!forks) return null;
+  const [longest] = forks.toSorted((a, b) => b.turns - a.turns);
+  if (!longest) return <>To go on, fork it.</>;
+  return (
+    <>
+      It has been forked, and <a href={`#/matches/${longest.id}`}>match {shortId(longest.id)}</a>{" "}
+      goes on from turn {count(longest.turns)}.
+    </>
   );
-  const relatives = [...(parent ? [parent] : []), ...(listed.value?.forks ?? [])];
+}
+
+export function Family({ parent, forks = [] }: { parent: Relative | null; forks?: Relative[] }) {
+  const relatives = [...(parent ? [parent] : []), ...forks];
   if (relatives.length === 0) return null;
   return (
     <Card title="Parent and forks">

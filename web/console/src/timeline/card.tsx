@@ -3,15 +3,17 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { ApiError, get } from "../api.js";
-import { count, plural, SEATS_LISTED, sum } from "../format.js";
+import { count, day, duration, plural, SEATS_LISTED, sum, timeOfDay } from "../format.js";
 import { useFetched, useUnchangedFor } from "../hooks.js";
 import { Badge, Card, Empty, SeatName, Table, type Tone } from "../parts/basics.js";
+import { Stale } from "../parts/stale.js";
 import { isOver, type MatchStatus } from "../wire.js";
-import { duration, roomFindings, seatFindings, timeOfDay, TRANSPORTS } from "./findings.js";
-import { SAMPLE_MS, usualRoundTripMs, type Finding } from "./findings.js";
 import { lengthMs, type Connection, type Period, type SeatTimeline } from "./wire.js";
-import type { Span, Stall, Timeline } from "./wire.js";
+import type { Finding, SeatStall, Span, Stall, Timeline } from "./wire.js";
+import { BLAMES, inWords, TRANSPORTS } from "./words.js";
 
+/** A line is sampled this often. */
+const SAMPLE_MS = 5000;
 const REFRESH_MS = 5000;
 /** The status of a match that is playing shows a new turn more often than this. */
 const STILL_AFTER_MS = 2200;
@@ -39,12 +41,14 @@ export function TimelineCard({ id, match }: { id: string; match?: MatchStatus })
   const isLive = !match || !isOver(match.room.phase);
   const load = () => get<Timeline>(`/v1/matches/${id}/timeline`);
   const isInDoubt = useMayBeFrozen(match);
-  const { value, error } = useFetched(
-    load,
-    [id, isLive, isInDoubt],
-    isLive ? REFRESH_MS : undefined,
-  );
-  if (value) return <Loaded timeline={value} match={match} isInDoubt={isInDoubt} />;
+  const fetched = useFetched(load, [id, isLive, isInDoubt], isLive ? REFRESH_MS : undefined);
+  const { value, error } = fetched;
+  if (value)
+    return (
+      <Stale fetched={fetched}>
+        <Loaded timeline={value} match={match} isInDoubt={isInDoubt || error !== undefined} />
+      </Stale>
+    );
   if (!match || !error) return null;
   const isAbsent = error instanceof ApiError && error.status === 404;
   return (
@@ -72,24 +76,26 @@ function Loaded({
 }) {
   const [wanted, setWanted] = useState("");
   const periodMs = match ? 1000 / match.spec.turn_hz : 0;
-  const all = timeline.seats.map((line, seat) => {
-    const result = match?.result?.seats[seat];
-    const players = [...(result?.occupants ?? []), result].flatMap((it) => it?.player ?? []);
-    const player = [...new Set(players)].join(", then ");
-    const findings = seatFindings(
-      player ? `${player} (seat ${seat})` : `Seat ${seat}`,
-      line,
-      periodMs,
-    );
-    return { seat, line, player, findings, costMs: sum(findings.map((it) => it.costMs)) };
-  });
+  const all = timeline.seats.map((line, seat) => ({
+    seat,
+    line,
+    player: line.players.join(", then "),
+  }));
   const isLarge = all.length > SEATS_LISTED;
   const text = wanted.trim().toLowerCase();
-  const seats = all.filter((it) => it.player.toLowerCase().includes(text) || `${it.seat}` === text);
-  const worstFirst = (a: { costMs: number }, b: { costMs: number }) => b.costMs - a.costMs;
-  if (isLarge) seats.sort(worstFirst);
-  const findings = [...roomFindings(timeline), ...seats.flatMap((it) => it.findings)];
-  const shown = seats.slice(0, SEATS_LISTED);
+  const fits = (seat: number, players: (string | null)[]) =>
+    text === "" || `${seat}` === text || players.some((it) => it?.toLowerCase().includes(text));
+  const seats = all.filter(({ seat, line }) => fits(seat, line.players));
+  const findings = timeline.findings.filter((it) => it.seat === null || fits(it.seat, [it.player]));
+  // The findings come with the worst first. Open seats have nothing to show.
+  const rank = ({ seat, line }: { seat: number; line: SeatTimeline }) => {
+    const at = findings.findIndex((it) => it.seat === seat);
+    return at >= 0 ? at : findings.length + (line.open ? 1 : 0);
+  };
+  const shown = isLarge
+    ? seats.toSorted((a, b) => rank(a) - rank(b)).slice(0, SEATS_LISTED)
+    : seats;
+  const open = all.filter((it) => it.line.open).length;
   const minutes = sum(timeline.seats.map((it) => it.minutes));
   const smooth = minutes - sum(timeline.seats.map((it) => it.rough_minutes));
   const whole = wholeOf(timeline);
@@ -104,18 +110,20 @@ function Loaded({
   let verdict: Verdict = seats.some((it) => it.line.minutes > 0) ? "Smooth" : "No play";
   if (isInDoubt) verdict = "No verdict yet";
   const isStranger = text !== "" && seats.length === 0;
+  const note = [
+    `${count(smooth)} of ${plural(minutes, "player-minute")} without a stall`,
+    ...(open > 0 ? [`${count(open)} of ${plural(all.length, "seat")} open`] : []),
+  ];
   return (
-    <Card title="Timeline" note={`${count(smooth)} of ${plural(minutes, "player-minute")} smooth`}>
+    <Card title="Timeline" note={note.join(" · ")}>
       {isStranger ? (
         <Findings findings={[]} verdict="No such player" />
       ) : (
-        <Findings findings={findings.sort(worstFirst)} verdict={verdict} />
+        <Findings findings={findings} verdict={verdict} />
       )}
       <div class="tracks">
         <div class="track-row">
-          <span class="dim">
-            {new Date(whole.from_unix_ms).toLocaleDateString("en-GB", { dateStyle: "medium" })}
-          </span>
+          <span class="dim">{day(whole.from_unix_ms)}</span>
           <div class="track-times">
             {[0, 0.5, 1].map((share) => (
               <span>{timeOfDay(whole.from_unix_ms + share * lengthMs(whole))}</span>
@@ -158,7 +166,8 @@ function wholeOf({ standing_since_unix_ms: since, stalls, leaders, seats }: Time
 
 function Findings({ findings, verdict }: { findings: Finding[]; verdict: Verdict }) {
   const [tone, meaning] = VERDICTS[verdict];
-  const more = findings.length - FINDINGS_LISTED;
+  const [listed, setListed] = useState(FINDINGS_LISTED);
+  const more = findings.length - listed;
   return (
     <ul class="findings">
       {findings.length === 0 && (
@@ -167,13 +176,19 @@ function Findings({ findings, verdict }: { findings: Finding[]; verdict: Verdict
           <p>{meaning}</p>
         </li>
       )}
-      {findings.slice(0, FINDINGS_LISTED).map(({ cause, words }) => (
+      {findings.slice(0, listed).map((it) => (
         <li>
-          <Badge tone={cause === "Servers" ? "bad" : "warn"}>{cause}</Badge>
-          <p>{words}</p>
+          <Badge tone={it.blame === "servers" ? "bad" : "warn"}>{BLAMES[it.blame]}</Badge>
+          <p>{inWords(it)}</p>
         </li>
       ))}
-      {more > 0 && <li class="dim">And {count(more)} more.</li>}
+      {more > 0 && (
+        <li>
+          <button class="quiet" onClick={() => setListed(Infinity)}>
+            Show {count(more)} more
+          </button>
+        </li>
+      )}
     </ul>
   );
 }
@@ -232,9 +247,14 @@ interface SeatProps {
 
 const describe = (it: Connection) => `Node ${it.edge} · ${TRANSPORTS[it.transport]}`;
 
-/** A connection may have lasted until just before its next sample, or the next connection. */
-function shownFor(connection: Connection, { connections }: SeatTimeline): Period {
-  const next = connections[connections.indexOf(connection) + 1]?.from_unix_ms ?? Infinity;
+/** A connection may have lasted until just before its next sample, unless it was lost or replaced. */
+function shownFor(connection: Connection, { connections, stalls }: SeatTimeline): Period {
+  const next = Math.min(
+    connections[connections.indexOf(connection) + 1]?.from_unix_ms ?? Infinity,
+    ...stalls
+      .filter((it) => it.disconnected && it.until_unix_ms > connection.until_unix_ms)
+      .map((it) => it.from_unix_ms),
+  );
   return { ...connection, until_unix_ms: Math.min(connection.until_unix_ms + SAMPLE_MS, next) };
 }
 
@@ -244,8 +264,7 @@ function SeatTrack({ seat, line, player, place, fullMs, periodMs }: SeatProps) {
     share > 0 && (
       <i class={tone} style={{ ...place(span), height: `${100 * Math.min(share, 1)}%` }} />
     );
-  const usualMs = usualRoundTripMs(line);
-  const stalls = sum(line.spans.map((it) => it.stalls));
+  const hasChangedHands = line.players.length > 1;
   return (
     <details onToggle={(event) => setOpen(event.currentTarget.open)}>
       <summary class="track-row">
@@ -256,9 +275,11 @@ function SeatTrack({ seat, line, player, place, fullMs, periodMs }: SeatProps) {
             </>
           }
         >
-          {usualMs === undefined
-            ? "Never connected"
-            : `${usualMs} ms · ${plural(stalls, "stall")} · ${plural(line.reconnections, "reconnection")}`}
+          {line.open
+            ? "Open"
+            : line.round_trip_ms === null
+              ? "No connection on record"
+              : `${line.round_trip_ms} ms · ${plural(line.stall_count, "stall")} · ${plural(line.reconnections, "reconnection")}`}
         </Caption>
         <div class="track">
           {line.spans.map((span) => [
@@ -267,7 +288,10 @@ function SeatTrack({ seat, line, player, place, fullMs, periodMs }: SeatProps) {
             bar("bad", span, span.stalls > 0 ? 0.06 : 0),
           ])}
           {line.connections.map((it) => (
-            <b style={place(shownFor(it, line))}>{describe(it)}</b>
+            <b style={place(shownFor(it, line))}>
+              {hasChangedHands && it.player !== null && `${it.player} · `}
+              {describe(it)}
+            </b>
           ))}
           <StallMarks stalls={line.stalls} place={place} />
         </div>
@@ -279,9 +303,14 @@ function SeatTrack({ seat, line, player, place, fullMs, periodMs }: SeatProps) {
 
 /** All that is known of one seat, in order of time. */
 function SeatTable({ line, periodMs }: { line: SeatTimeline; periodMs: number }) {
-  const event = (it: Period, words: string) => ({
+  const event = (it: Connection | SeatStall, words: string) => ({
     at: it.from_unix_ms,
-    cells: <td colSpan={4}>{words}</td>,
+    cells: (
+      <td colSpan={4}>
+        {line.players.length > 1 && it.player !== null && `${it.player}: `}
+        {words}
+      </td>
+    ),
   });
   const figures = (it: Span) => [
     it.round_trip_ms === null ? "–" : `${it.round_trip_ms} ms`,
@@ -294,7 +323,10 @@ function SeatTable({ line, periodMs }: { line: SeatTimeline; periodMs: number })
       event(it, `Connected to node ${it.edge} of cell ${it.cell} over ${TRANSPORTS[it.transport]}`),
     ),
     ...line.stalls.map((it) =>
-      event(it, `Waited ${duration(lengthMs(it))} for turn ${it.turn}: ${CAUSES[it.cause]}`),
+      event(
+        it,
+        `Waited ${duration(lengthMs(it))} for turn ${it.turn}${it.disconnected ? ", with no connection" : ""}: ${CAUSES[it.cause]}`,
+      ),
     ),
     ...line.spans.map((it) => ({
       at: it.from_unix_ms,

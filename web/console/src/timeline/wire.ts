@@ -9,9 +9,44 @@ export const lengthMs = (period: Period): number => period.until_unix_ms - perio
 
 export interface Timeline {
   standing_since_unix_ms: number | null;
+  findings: Finding[];
   stalls: Stall[];
   leaders: { node: number; from_unix_ms: number; failover: boolean }[];
   seats: SeatTimeline[];
+}
+
+export type Blame = "servers" | "line" | "device" | "player";
+
+export interface Finding {
+  kind:
+    | "standing_still"
+    | "failover"
+    | "handover"
+    | "slow_hosts"
+    | "outage"
+    | "record_lost"
+    | "edge_stall"
+    | "connection_lost"
+    | "line_stall"
+    | "game_hung"
+    | "game_behind"
+    | "silent"
+    | "long_path"
+    | "never_came";
+  blame: Blame;
+  seat: number | null;
+  player: string | null;
+  from_unix_ms: number | null;
+  until_unix_ms: number | null;
+  times: number;
+  cost_ms: number;
+  node: number | null;
+  reconnected: boolean;
+  dropped_unix_ms: number | null;
+  paused: boolean;
+  loss_percent: number | null;
+  round_trip_ms: number | null;
+  lag_ms: number | null;
 }
 
 export interface Stall extends Period {
@@ -19,10 +54,16 @@ export interface Stall extends Period {
 }
 
 export interface SeatStall extends Stall {
+  player: string | null;
   cause: "room" | "edge" | "player";
+  disconnected: boolean;
 }
 
 export interface SeatTimeline {
+  players: string[];
+  open: boolean;
+  round_trip_ms: number | null;
+  stall_count: number;
   minutes: number;
   rough_minutes: number;
   rough_by_servers: number;
@@ -33,6 +74,7 @@ export interface SeatTimeline {
 }
 
 export interface Connection extends Period {
+  player: string | null;
   cell: number;
   edge: number;
   transport: "udp" | "tls" | "websocket" | "tcp";
