@@ -111,6 +111,7 @@ before the first release.
 
 | Entry | The decision |
 |---|---|
+| [builds](builds.md) | A match names its game's build in its spec, and its tickets keep other builds out. |
 | [divergence](divergence.md) | Hash reports are stored with the turns, so a late one can be judged. |
 | [desyncs](desyncs.md) | A flag's turn asks for a snapshot, which gives each side's state and lets the minority reload. |
 | [snapshots](snapshots.md) | A snapshot is uploaded only when a joiner needs it. |

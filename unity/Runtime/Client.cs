@@ -19,7 +19,8 @@ namespace Ironfield
             options = options ?? new Options();
             var native = options.ToNative();
             uint flags = (options.Standby ? 0 : Native.NoStandby) | (options.Resync ? 0 : Native.NoResync);
-            handle = Native.ironfield_connect_with_flags(Native.ToCString(passJson), ref native, flags);
+            byte[] build = options.Build == null ? null : Native.ToCString(options.Build);
+            handle = Native.ironfield_connect_as_build(Native.ToCString(passJson), ref native, flags, build);
             if (handle.IsInvalid) throw new IronfieldException(Native.LastError());
         }
 
@@ -174,6 +175,12 @@ namespace Ironfield
 
         /// <summary>Whether to load the majority's snapshot once it has outvoted this game's hash, and play on.</summary>
         public bool Resync { get; set; } = true;
+
+        /// <summary>
+        /// The name of this build of the game, such as <c>Application.version</c>. If the match names a
+        /// build, a game of another or of none gets the notice <c>Failed</c> at once.
+        /// </summary>
+        public string Build { get; set; }
 
         internal Native.Options ToNative() => new Native.Options
         {

@@ -72,8 +72,8 @@ namespace Ironfield
         }
 
         [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern ClientHandle ironfield_connect_with_flags(
-            byte[] pass, ref Options options, uint flags);
+        public static extern ClientHandle ironfield_connect_as_build(
+            byte[] pass, ref Options options, uint flags, byte[] build);
 
         [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
         public static extern void ironfield_close(IntPtr client);

@@ -133,5 +133,5 @@ test("a replay of version 2 has the result, and names the duellist who lied", as
   const decidedTooLate = () => (++played > seats[0]!.turnsAtOutcome! ? outcome : null);
   assert.deepEqual(adjudicate(referenceGame, replay, decidedTooLate).dishonest, [0, 1]);
   const otherGame = { ...referenceGame, hash: () => 0n };
-  assert.deepEqual(adjudicate(otherGame, replay, () => outcome).honest, []);
+  assert.throws(() => adjudicate(otherGame, replay, () => outcome), { why: "matches_no_seat" });
 });

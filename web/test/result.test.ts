@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { blake3 } from "@noble/hashes/blake3.js";
-import { adjudicate } from "../sdk/src/index.js";
+import { adjudicate, adjudicateRegardless } from "../sdk/src/index.js";
 import { Reader } from "../sdk/src/postcard.js";
 import type { Replay } from "../sdk/src/replay.js";
 import { readRemarks, readWonSnapshots, type Remarks } from "../sdk/src/result.js";
@@ -37,7 +37,7 @@ function ruleAtOnce(items: object[], remarks?: Remarks) {
   const seat = { noShow: false, removed: false, outcome: null };
   const replay = { turns, result: { seats: [seat, seat] }, remarks } as unknown as Replay;
   const game = { begin: () => null, step: () => {}, hash: () => 0n };
-  return adjudicate(game, replay, () => null);
+  return adjudicateRegardless(game, replay, () => null);
 }
 
 test("an undecided match is resumed, unless a forfeit settles it or the backend ended it", () => {
@@ -146,7 +146,7 @@ test("each occupant of a seat answers only for the hashes of its own turns", () 
     const occupants = [{ exit: "removed" }, { fromTurn: 2, exit: null }];
     const replay = { turns, result: { seats: [{ outcome: null, occupants }] } };
     const game = { begin: () => null, step: () => {}, hash: () => 0n };
-    const ruling = adjudicate(game, replay as unknown as Replay, () => null);
+    const ruling = adjudicateRegardless(game, replay as unknown as Replay, () => null);
     return [ruling.formerOccupants[0]!.forfeits, ruling.dishonest];
   };
   assert.deepEqual(
@@ -175,7 +175,7 @@ test("seats that change hands and suspensions give no cheat a better ruling", ()
     const replay = { turns, result: { seats }, remarks: { reissuedAt: [], ...remarks } };
     const game = { begin: () => [0], step: (world: number[]) => void world[0]!++, hash: () => 0n };
     const outcomeOf = (world: number[]) => (world[0]! >= decidedBy ? Uint8Array.of(1) : null);
-    return adjudicate(game, replay as unknown as Replay, outcomeOf);
+    return adjudicateRegardless(game, replay as unknown as Replay, outcomeOf);
   };
   const backfill = [started, { kind: "left", seat: 0 }, { kind: "dropped", seat: 1 }, assigned];
   const liars = (remarks: object) => {
@@ -222,7 +222,7 @@ function ruleOn(items: object[], second: object, snapshots: object[] = [], start
   const [spec, result] = [{ startTimeoutS, turnHz: 1 }, { seats: [seat, { ...seat, ...second }] }];
   const replay = { spec, turns, result, remarks: { reissuedAt: [], snapshots } };
   const game = { begin: () => null, step: () => {}, hash: () => 0n, save: () => Uint8Array.of(7) };
-  const ruling = adjudicate(game, replay as unknown as Replay, () => null);
+  const ruling = adjudicateRegardless(game, replay as unknown as Replay, () => null);
   return { ...ruling, both: [ruling.formerOccupants.map((it) => it.forfeits), ruling.forfeits] };
 }
 

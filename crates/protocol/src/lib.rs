@@ -13,6 +13,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 pub mod broadcast;
+pub mod build;
 pub mod client;
 mod cut_off;
 pub mod frame;

@@ -20,3 +20,10 @@ pub struct Pass {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub caches: Vec<String>,
 }
+
+impl Pass {
+    /// The build of the game that the match needs, if it names one.
+    pub fn build(&self) -> Option<&str> {
+        crate::build::needed_by(&self.ticket)
+    }
+}

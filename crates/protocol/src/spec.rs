@@ -1,7 +1,9 @@
 //! A match's settings, and their limits.
 
+mod encoding;
+
+use crate::build::{self, BUILD_BYTES_MAX};
 use crate::limits::{SEATS_MAX, SEATS_MIN, SETUP_BYTES_MAX, SMALL_MATCH_SEATS, TURN_HZ_MAX};
-use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// The default rate of each seat's inputs, and the most that the default rates of a match add up to.
@@ -9,8 +11,7 @@ const SEAT_BYTES_PER_S: u32 = 16 << 10;
 const MATCH_BYTES_PER_S: u32 = 512 << 10;
 
 /// A match's settings, fixed when it is created.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MatchSpec {
     /// How many players the match has.
     pub seats: u8,
@@ -41,6 +42,9 @@ pub struct MatchSpec {
     pub abandon_after_s: u32,
     /// The total time that the players may keep the match paused.
     pub pause_limit_s: u32,
+    /// The build of the game that plays this match. Games and referees of any other build are refused, and so are
+    /// those that name none.
+    pub build: Option<String>,
 }
 
 impl Default for MatchSpec {
@@ -59,18 +63,22 @@ impl Default for MatchSpec {
             drop_after_s: 30,
             abandon_after_s: 120,
             pause_limit_s: 300,
+            build: None,
         }
     }
 }
 
 /// A setting is outside its limits.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("`{field}` is {value}, but must be from {min} to {max}")]
-pub struct SpecError {
-    field: &'static str,
-    value: u64,
-    min: u64,
-    max: u64,
+#[error(transparent)]
+pub struct SpecError(Problem);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+enum Problem {
+    #[error("`{field}` is {value}, but must be from {min} to {max}")]
+    Range { field: &'static str, value: u64, min: u64, max: u64 },
+    #[error("`build` must be 1 to {BUILD_BYTES_MAX} ASCII letters, digits, `.`, `_`, `-` or `+`")]
+    Build,
 }
 
 impl MatchSpec {
@@ -97,6 +105,12 @@ impl MatchSpec {
         crate::format::Format(if self.seats == 1 || self.is_large() { 2 } else { 1 })
     }
 
+    /// Whether servers can store or send these settings in `format`.
+    #[cfg(feature = "internal")]
+    pub fn fits(&self, format: crate::format::Format) -> bool {
+        self.build.is_none() || format.0 >= 4
+    }
+
     /// The seats by which servers size what grows with them. Every small match counts as a full one.
     #[cfg(feature = "internal")]
     pub fn seats_provided_for(&self) -> usize {
@@ -121,7 +135,12 @@ impl MatchSpec {
             ("pause_limit_s", self.pause_limit_s.into(), 0, DAY_S),
         ];
         match bounds.into_iter().find(|(_, value, min, max)| !(min..=max).contains(&value)) {
-            Some((field, value, min, max)) => Err(SpecError { field, value, min, max }),
+            Some((field, value, min, max)) => {
+                Err(SpecError(Problem::Range { field, value, min, max }))
+            }
+            None if !self.build.as_deref().is_none_or(build::is_valid) => {
+                Err(SpecError(Problem::Build))
+            }
             None => Ok(()),
         }
     }

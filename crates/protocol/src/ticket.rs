@@ -1,7 +1,8 @@
 //! Tickets. A ticket is a signed statement that its bearer may take one seat of one match, or watch
 //! that match, until a set time. A client reads nothing of it but
-//! [which version](crate::client::version_for) the match needs.
+//! [which version](crate::client::version_for) and [which build](crate::build) the match needs.
 
+use crate::build::MARK;
 use crate::client::{CloseReason, VERSION_2_TICKET_PREFIX};
 use crate::{MatchId, PassGeneration, Seat, frame};
 use base64::Engine;
@@ -64,38 +65,51 @@ impl TicketKeys {
         std::iter::once(&self.signing).chain(&self.also_accepted)
     }
 
-    /// The string that a client is given for `ticket`.
+    /// The string for `ticket`, with which a game of any build is admitted.
     pub fn sign(&self, ticket: &Ticket) -> String {
+        self.sign_for(ticket, false, None)
+    }
+
+    /// The same, marked with what its match needs. The mark of version 2 is not signed: whoever takes it off is
+    /// only sent turns that an older client cannot read.
+    pub fn sign_for(&self, ticket: &Ticket, needs_version_2: bool, build: Option<&str>) -> String {
         let mut bytes = Vec::new();
         frame::put_value(&mut bytes, ticket);
-        let mac = blake3::keyed_hash(&self.signing, &bytes);
+        let mac = signature(&self.signing, &bytes, build.unwrap_or_default());
         bytes.extend_from_slice(mac.as_bytes());
-        BASE64.encode(bytes)
-    }
-
-    /// The same, marked if its match needs version 2. The mark is not signed: whoever takes it off is
-    /// only sent turns that an older client cannot read.
-    pub fn sign_for(&self, ticket: &Ticket, needs_version_2: bool) -> String {
         let mark = if needs_version_2 { VERSION_2_TICKET_PREFIX } else { "" };
-        format!("{mark}{}", self.sign(ticket))
+        let build = build.map(|build| format!("{MARK}{build}{MARK}")).unwrap_or_default();
+        format!("{mark}{}{build}", BASE64.encode(bytes))
     }
 
-    /// Checks a ticket's signature and its expiry, and returns what it says.
+    /// Checks a ticket's signature and its expiry, and returns what it says. The error is
+    /// `BadVersion` if its bearer is not of the match's build.
     pub fn verify(&self, text: &str, now_unix_s: u64) -> Result<Ticket, CloseReason> {
         let text = text.strip_prefix(VERSION_2_TICKET_PREFIX).unwrap_or(text);
+        let (text, builds) = match text.split_once(MARK) {
+            Some((text, builds)) => (text, builds.split_once(MARK).filter(|it| !it.0.is_empty())),
+            None => (text, Some(("", ""))),
+        };
+        let (needed, own) = builds.ok_or(CloseReason::BadTicket)?;
         let bytes = BASE64.decode(text).map_err(|_| CloseReason::BadTicket)?;
         let (claims, mac) = bytes.split_last_chunk::<32>().ok_or(CloseReason::BadTicket)?;
         // Comparing with a `blake3::Hash` takes constant time.
-        if !self.accepted().any(|key| blake3::keyed_hash(key, claims) == *mac) {
+        if !self.accepted().any(|key| signature(key, claims, needed) == *mac) {
             return Err(CloseReason::BadTicket);
         }
         let ticket: Ticket = frame::decode(claims).map_err(|_| CloseReason::BadTicket)?;
-        if now_unix_s < ticket.expires_unix_s {
+        if own != needed {
+            Err(CloseReason::BadVersion)
+        } else if now_unix_s < ticket.expires_unix_s {
             Ok(ticket)
         } else {
             Err(CloseReason::ExpiredTicket)
         }
     }
+}
+
+fn signature(key: &[u8; 32], claims: &[u8], build: &str) -> blake3::Hash {
+    blake3::Hasher::new_keyed(key).update(claims).update(build.as_bytes()).finalize()
 }
 
 #[cfg(test)]
@@ -123,6 +137,22 @@ mod tests {
         let keys = TicketKeys::new([1; 32], vec![]);
         let reissued = Ticket { generation: PassGeneration(3), ..TICKET };
         assert_eq!(keys.verify(&keys.sign(&reissued), 0), Ok(reissued));
+    }
+
+    #[test]
+    fn a_ticket_admits_only_its_build_and_cannot_be_made_to_name_another() {
+        let keys = TicketKeys::new([1; 32], vec![]);
+        let text = keys.sign_for(&TICKET, true, Some("1.2"));
+        let shown = |own, text: &str| keys.verify(&crate::build::shown_by(own, text.into()), 0);
+        assert_eq!(shown(Some("1.2"), &text), Ok(TICKET));
+        assert_eq!(shown(Some("1.2"), &keys.sign(&TICKET)), Ok(TICKET));
+        for own in [None, Some("1.3"), Some("1.2~1.2")] {
+            assert_eq!(shown(own, &text), Err(CloseReason::BadVersion));
+        }
+        for forged in ["~1.3~", "~~", "~1.2", ""] {
+            let text = text.replace("~1.2~", forged);
+            assert_eq!(shown(Some("1.3"), &text), Err(CloseReason::BadTicket), "{text}");
+        }
     }
 
     #[test]

@@ -229,6 +229,8 @@ impl Link {
         let mut bytes = vec![spec.seats];
         bytes.extend_from_slice(&spec.seed.to_le_bytes());
         bytes.extend_from_slice(spec.setup.as_bytes());
+        // No setup holds this byte, which is not UTF-8.
+        spec.build.iter().for_each(|build| bytes.extend([0xff].iter().chain(build.as_bytes())));
         Link::default().next(&bytes)
     }
 

@@ -1,6 +1,6 @@
 // Plays or watches a match through the SDK, and keeps the state that the live page shows.
 
-import { Client, formatHash, periodMs, Runner, SendError } from "ironfield";
+import { buildOf, Client, formatHash, periodMs, Runner, SendError } from "ironfield";
 import type { Notice, Pass, Turn } from "ironfield";
 import { referenceGame } from "../../game/game.js";
 import type { Point } from "../../game/map.js";
@@ -39,10 +39,13 @@ export class LiveMatch {
     readonly pass: Pass,
     readonly isReferenceGame: boolean,
   ) {
+    // This page's copy of the game is of no named build. It can still list such a match's turns.
+    const build = buildOf(pass);
+    this.isReferenceGame &&= build === undefined;
     // A snapshot of another game could not be loaded, so such a match is read from its start.
-    this.client = new Client(pass, { fromSeed: !isReferenceGame });
+    this.client = new Client(pass, { fromSeed: !this.isReferenceGame, build });
     const game = { ...referenceGame, step: (world: World, turn: Turn) => this.step(world, turn) };
-    if (isReferenceGame) this.runner = new Runner(this.client, game);
+    if (this.isReferenceGame) this.runner = new Runner(this.client, game);
   }
 
   /** This page's own final hash or, if it has no world, the one that the players reported. */

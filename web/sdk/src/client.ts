@@ -1,6 +1,7 @@
 // The half of the SDK that faces the game. The game takes requests and notices from it, and gives
 // it inputs and hashes. `session.ts` is the half that faces the network.
 
+import { shownBy } from "./build.js";
 import type { Fetch } from "./caches.js";
 import { dialDefault, type Dial } from "./connection.js";
 import { OUTCOME_BYTES_MAX } from "./limits.js";
@@ -34,6 +35,11 @@ export interface Pass {
 
 /** Settings for a `Client`. Every one has a default. */
 export interface Options {
+  /**
+   * The name of this build of the game. If the match names a build, a game of another or of none
+   * fails at once with `other_build`.
+   */
+  build?: string | undefined;
   /**
    * Whether to delay turns slightly on a jittery connection, so that they are played at an even
    * pace. The default is true.
@@ -124,6 +130,7 @@ export class Client {
       standby,
       resync,
       dial,
+      build: options.build,
     });
     if (pass.caches?.length) {
       const get = options.fetch ?? fetch;
@@ -310,8 +317,9 @@ export class Client {
     if (!pass.caches?.length !== !this.session.viewer) {
       throw new Error("only one of the two passes is for a broadcast; make a new client");
     }
-    this.session.viewer?.renew(pass.ticket, pass.caches ?? []);
-    this.session.renew(pass.ticket, pass.edges, pass.occupancy ?? null);
+    const ticket = shownBy(this.session.settings.build, pass.ticket);
+    this.session.viewer?.renew(ticket, pass.caches ?? []);
+    this.session.renew(ticket, pass.edges, pass.occupancy ?? null);
   }
 
   /** The match's settings, or `null` until the match has been joined. */

@@ -51,7 +51,7 @@ export type Notice =
 export type Notify = (notice: Notice) => void;
 
 const FAILURES: Record<
-  CloseReason | "turns_lost" | "broken_chain" | "cut_off" | "no_edges",
+  CloseReason | "turns_lost" | "broken_chain" | "cut_off" | "no_edges" | "other_build",
   string
 > = {
   ended: "the match is over",
@@ -68,6 +68,7 @@ const FAILURES: Record<
   broken_chain: "no edge sends a turn that follows from the turns before it",
   cut_off: "the match was cut off, and has no result",
   no_edges: "the pass lists no edge with a WebSocket address",
+  other_build: "the match needs another build of the game",
 };
 
 /** The reason why a client has stopped trying to connect. `Client.renew` makes it try again. */
@@ -83,9 +84,9 @@ export class Failure extends Error {
    */
   readonly turns: number | undefined;
 
-  /** Creates the error, with the message that belongs to `why`. */
-  constructor(why: keyof typeof FAILURES, turns?: number) {
-    super(FAILURES[why] + (turns === undefined ? "" : `; ${turns} turns were kept`));
+  /** Creates the error, by default with the message that belongs to `why`. */
+  constructor(why: keyof typeof FAILURES, turns?: number, message = FAILURES[why]) {
+    super(message + (turns === undefined ? "" : `; ${turns} turns were kept`));
     this.why = why;
     this.turns = turns;
   }

@@ -2,9 +2,11 @@
 
 import { blake3 } from "@noble/hashes/blake3.js";
 import { findAbsences, formerOccupant } from "./absences.js";
+import { misfit } from "./build.js";
 import { equalBytes, Malformed, type Reader } from "./postcard.js";
 import type { Replay } from "./replay.js";
 import type { Game } from "./runner.js";
+import { Support } from "./support.js";
 import {
   hasEvent,
   isRequestedEnding,
@@ -130,6 +132,23 @@ export interface FormerOccupant {
   forfeits: boolean;
 }
 
+/** Why a replay cannot settle its match. */
+export class AdjudicationError extends Error {
+  override name = "AdjudicationError";
+
+  /** Creates the error. `why` is the reason as a code for programs. */
+  constructor(
+    readonly why: "no_result" | "incomplete" | "other_build" | "matches_no_seat",
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+/** What a referee needs of a game. */
+type Referee<World> = Pick<Game<World>, "begin" | "step" | "hash" | "build"> &
+  Partial<Pick<Game<World>, "save">>;
+
 export function readResult(from: Reader): MatchResult {
   const time = () => from.option(() => Number(from.u64()));
   return {
@@ -195,17 +214,56 @@ export function readWonSnapshots(from: Reader): NonNullable<Remarks["snapshots"]
  * it, so what it says of later turns is no lie, and it is no quitter if it then goes. Give the game's
  * `save`, or a snapshot whose bytes are false passes if its hash is true.
  *
+ * A referee that has been patched since the match would find honest players wrong. So it blames nobody
+ * unless some seat gave the same hash as it has, for that turn or a later one. If the replay cannot
+ * settle the match, it throws an `AdjudicationError`.
+ *
  * Take the replay from your own cluster, never from a player: anyone can write a valid replay.
  */
 export function adjudicate<World>(
-  game: Pick<Game<World>, "begin" | "step" | "hash"> & Partial<Pick<Game<World>, "save">>,
-  { spec, turns, result, remarks }: Replay,
+  game: Referee<World>,
+  replay: Replay,
   outcomeOf: (world: World) => Uint8Array | null,
 ): Ruling {
-  if (!result) throw new Error("the replay has no result: download it with ?version=2");
+  const support = new Support();
+  const ruling = judge(game, replay, outcomeOf, support);
+  const turn = support.firstUnsupported(replay.spec?.build !== undefined);
+  if (turn === null) return ruling;
+  throw new AdjudicationError(
+    "matches_no_seat",
+    `this referee's world after turn ${turn} matches no seat's: either it is another build than the players', or they were all wrong`,
+  );
+}
+
+/**
+ * Like `adjudicate`, but rules even if this referee matches no seat. Use it once a person has made
+ * sure that the referee is the players' build.
+ */
+export function adjudicateRegardless<World>(
+  game: Referee<World>,
+  replay: Replay,
+  outcomeOf: (world: World) => Uint8Array | null,
+): Ruling {
+  return judge(game, replay, outcomeOf, new Support());
+}
+
+function judge<World>(
+  game: Referee<World>,
+  { spec, turns, result, remarks }: Replay,
+  outcomeOf: (world: World) => Uint8Array | null,
+  support: Support,
+): Ruling {
+  const why = misfit(game.build, spec?.build);
+  if (why !== null) throw new AdjudicationError("other_build", why);
+  if (!result) {
+    throw new AdjudicationError(
+      "no_result",
+      "the replay has no result: download it with ?version=2",
+    );
+  }
   const last = turns.at(-1);
   if (!last || !hasEvent(last, "ended")) {
-    throw new Error("the replay does not reach the end of the match");
+    throw new AdjudicationError("incomplete", "the replay does not reach the end of the match");
   }
   const [world, reported] = [game.begin(spec), reportedHashes(turns, result, remarks)];
   const [spoke, lied] = [new Set<number>(), new Set<number>()];
@@ -234,19 +292,27 @@ export function adjudicate<World>(
       const isLie = isFalse(word) && turn.number < forgedAt;
       if (!former) (isLie ? lied : isFalse(word) ? mistaken : spoke).add(word.seat);
       else if (isLie) formerLiars.add(former);
+      const note = (claim: "hash" | "digest", isTrue: boolean) =>
+        (isTrue || isLie) && support.note(former ?? word.seat, claim, turn.number, isTrue);
+      note("hash", word.hash === truth);
+      if (word.digest && saved) note("digest", equalBytes(word.digest, saved));
     }
     if (won && isFalse(won)) forgedAt = Math.min(forgedAt, turn.number);
   }
+  const ending = turns.find((turn) => hasEvent(turn, "ending"));
   for (const [seat, { outcome: said, turnsAtOutcome }] of result.seats.entries()) {
     if (said === null) continue;
     spoke.add(seat);
     const wasDecided = decidedAt < (turnsAtOutcome ?? 0);
-    if (outcome === null || !wasDecided || !equalBytes(said, outcome)) {
+    const isTrue = outcome !== null && wasDecided && equalBytes(said, outcome);
+    const mayBeMisled = forgedAt < (turnsAtOutcome ?? 0);
+    if (!isTrue) {
       rightAtTheEnd.delete(seat);
-      (forgedAt < (turnsAtOutcome ?? 0) ? mistaken : lied).add(seat);
+      (mayBeMisled ? mistaken : lied).add(seat);
     }
+    const turn = Math.min(Math.max((turnsAtOutcome ?? 0) - 1, 0), ending?.number ?? Infinity);
+    if (isTrue || !mayBeMisled) support.note(seat, "outcome", turn, isTrue);
   }
-  const ending = turns.find((turn) => hasEvent(turn, "ending"));
   const isSuspended = turns.some(suspends);
   // A game may take any requested `ending` for its whistle, but a suspension's decides nothing.
   if (ending && decidedAt > ending.number - Number(isSuspended)) outcome = null;

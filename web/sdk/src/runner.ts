@@ -20,6 +20,8 @@ export interface Game<World> {
   load(state: Uint8Array): World;
   /** Optional. Hashes each part of the world, so that the API can name the first that diverged. */
   parts?(world: World): Parts;
+  /** The name of this build of the game, as in the client's options. A referee needs it for matches that name a build. */
+  build?: string;
 }
 
 /** How long a hidden page spends on requests at a time, so that it goes on reading its sockets. */

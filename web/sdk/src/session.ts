@@ -1,6 +1,7 @@
 // The half of the SDK that faces the network. It keeps a connection to an edge and handles the
 // edge's messages. `client.ts` is the half that faces the game.
 
+import { buildOf, misfit } from "./build.js";
 import type { Dial } from "./connection.js";
 import { Hedge } from "./hedge.js";
 import { whileHidden, whileHiddenAndKept } from "./hidden.js";
@@ -74,6 +75,7 @@ export interface Settings {
   standby: boolean;
   resync: boolean;
   dial: Dial;
+  build: string | undefined;
 }
 
 export class Session {
@@ -130,7 +132,7 @@ export class Session {
 
   constructor(
     public seat: number | null,
-    private readonly settings: Settings,
+    readonly settings: Settings,
   ) {
     this.stream = new Stream(settings.fromSeed ? FROM_SEED : FROM_NEWEST);
     this.resync = new Resync(settings.resync && !settings.fromSeed);
@@ -327,6 +329,8 @@ export class Session {
   }
 
   private start(): void {
+    const why = misfit(this.settings.build, buildOf({ ticket: this.ticket }));
+    if (why !== null) return this.fail("other_build", undefined, why);
     if (!this.route.hasEdges && !this.viewer) return this.fail("no_edges");
     [this.stage, this.chainBreaks, this.cutOffAt] = ["receiving", 0, null];
     let [last, skipped] = [performance.now(), false];
@@ -389,12 +393,12 @@ export class Session {
     this.standby.closeAll();
   }
 
-  fail(why: Failure["why"], turns?: number): void {
+  fail(why: Failure["why"], turns?: number, message?: string): void {
     // Only `renew` makes it try again, which is then the player's choice to take the seat back.
     this.login = null;
     this.stop("failed");
     this.smoothness.expectNoTurn();
-    this.notify({ kind: "failed", failure: new Failure(why, turns) });
+    this.notify({ kind: "failed", failure: new Failure(why, turns, message) });
   }
 
   cutOff(turns: number): void {

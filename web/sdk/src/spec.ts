@@ -28,10 +28,12 @@ export interface MatchSpec {
   abandonAfterS: number;
   /** How many seconds the match may spend paused in total. */
   pauseLimitS: number;
+  /** The build of the game that plays this match, if it names one. */
+  build?: string;
 }
 
 export function readSpec(from: Reader): MatchSpec {
-  return {
+  const spec = {
     seats: from.u8(),
     turnHz: from.u8(),
     seed: from.u64(),
@@ -46,6 +48,8 @@ export function readSpec(from: Reader): MatchSpec {
     abandonAfterS: from.u32(),
     pauseLimitS: from.u32(),
   };
+  // No match has 0 seats. That says that the true number follows, and then a build.
+  return spec.seats > 0 ? spec : { ...spec, seats: from.u8(), build: from.string() };
 }
 
 /** Returns the time between two turns of the match, in milliseconds. */

@@ -95,10 +95,12 @@ export function suspends({ items }: Turn): boolean {
 }
 
 /** Returns the start of the hash chain, which turn 0 is chained to. */
-export function genesis(spec: Pick<MatchSpec, "seats" | "seed" | "setup">): bigint {
+export function genesis(spec: Pick<MatchSpec, "seats" | "seed" | "setup" | "build">): bigint {
   const seed = new Writer().hash(spec.seed).finish().reverse();
   const setup = new TextEncoder().encode(spec.setup);
-  return nextLink(0n, new Writer().u8(spec.seats).fixed(seed).fixed(setup).finish());
+  const to = new Writer().u8(spec.seats).fixed(seed).fixed(setup);
+  if (spec.build !== undefined) to.u8(0xff).fixed(new TextEncoder().encode(spec.build));
+  return nextLink(0n, to.finish());
 }
 
 /** Whether `turn` is chained to the turn whose link is `previous`. */

@@ -14,7 +14,7 @@ export function join(
   dial: Dial = (url) => new WebSocket(url, { ca: api.ca }),
   game = referenceGame,
 ) {
-  const client = new Client(pass, { dial });
+  const client = new Client(pass, { build: game.build, dial });
   const seen = {
     client,
     notices: [] as Notice[],

@@ -15,14 +15,21 @@ const KEPT_S: u64 = 600;
 
 /// A ticket for a match's broadcast. Its expiry is rounded down by less than a quarter of `lifetime`, so
 /// that those which are issued at about one time are one ticket, at whichever node.
-pub fn ticket(keys: &TicketKeys, match_id: MatchId, unix_s: u64, lifetime: Duration) -> String {
+pub fn ticket(
+    keys: &TicketKeys,
+    match_id: MatchId,
+    build: Option<&str>,
+    unix_s: u64,
+    lifetime: Duration,
+) -> String {
     let grain = 1 << (lifetime.as_secs() / 4).max(1).ilog2();
-    keys.for_broadcasts().sign(&Ticket {
+    let ticket = Ticket {
         match_id,
         grant: Grant::View { serial: 0 },
         expires_unix_s: (unix_s + lifetime.as_secs()) / grain * grain,
         generation: PassGeneration::default(),
-    })
+    };
+    keys.for_broadcasts().sign_for(&ticket, false, build)
 }
 
 /// A request whose ticket has been checked.
@@ -44,6 +51,7 @@ impl Request {
         let ticket = match keys.for_broadcasts().verify(ticket, unix_s) {
             Ok(ticket) if ticket.match_id.to_string() == id => ticket,
             Err(CloseReason::ExpiredTicket) => return Err(Refusal::ExpiredTicket),
+            Err(CloseReason::BadVersion) => return Err(Refusal::OtherBuild),
             _ => return Err(Refusal::BadTicket),
         };
         let file = File::named(name).ok_or(Refusal::BadName)?;
@@ -74,6 +82,8 @@ pub enum Refusal {
     ExpiredTicket,
     #[error("that is no ticket for this match's broadcast")]
     BadTicket,
+    #[error("{}", ironfield_protocol::build::OTHER_BUILD)]
+    OtherBuild,
     #[error("neither the head nor the offer names that file at present")]
     NotNamed,
     #[error("those turns are damaged or missing on every disk")]
@@ -100,7 +110,7 @@ impl From<Refusal> for Answer {
         let status = match refusal {
             Refusal::BadName => 400,
             Refusal::ExpiredTicket => 401,
-            Refusal::BadTicket => 403,
+            Refusal::BadTicket | Refusal::OtherBuild => 403,
             Refusal::NotNamed => 404,
             Refusal::TurnsLost => 409,
             Refusal::NoSuchMatch => 410,

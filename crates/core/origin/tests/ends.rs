@@ -87,7 +87,7 @@ impl Rig {
         let (keys, mut head) = (TicketKeys::new([1; 32], vec![]), None);
         let path = format!(
             "/v1/broadcasts/{ID}/{}/head.bin",
-            ticket(&keys, ID, 0, Duration::from_secs(3600))
+            ticket(&keys, ID, None, 0, Duration::from_secs(3600))
         );
         self.origin.request(self.now, RequestId(0), Request::check(&path, &keys, 0).unwrap());
         for _ in 0..60 {

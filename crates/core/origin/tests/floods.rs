@@ -49,7 +49,8 @@ fn flood(wanted: impl Fn(u64) -> (u8, String)) -> Costs {
         if n < 10_000 {
             let (id, name) = wanted(n);
             let id = MatchId([id; 16]);
-            let path = format!("/v1/broadcasts/{id}/{}/{name}.bin", ticket(&keys(), id, 0, HOUR));
+            let path =
+                format!("/v1/broadcasts/{id}/{}/{name}.bin", ticket(&keys(), id, None, 0, HOUR));
             origin.request(now, RequestId(n), Request::check(&path, &keys(), 0).unwrap());
         } else {
             now += Duration::from_secs(60);
@@ -99,7 +100,7 @@ fn a_flood_of_chunks_is_limited_and_leaves_room_for_heads_and_other_matches() {
 fn an_hour_of_requests_for_a_pass_gives_a_cache_few_tickets_and_none_outlives_its_time() {
     let (id, mut tickets) = (MatchId::default(), BTreeSet::new());
     for now in 1_000_000..1_003_600 {
-        let ticket = ticket(&keys(), id, now, 12 * HOUR);
+        let ticket = ticket(&keys(), id, None, now, 12 * HOUR);
         let path = format!("/v1/broadcasts/{id}/{ticket}/head.bin");
         let is_valid_after =
             |hours: u64| Request::check(&path, &keys(), now + 3600 * hours).is_ok();

@@ -263,6 +263,16 @@ struct IronfieldClient *ironfield_connect_with_flags(const char *pass_json,
                                                      const struct IronfieldOptions *options,
                                                      uint32_t flags);
 
+// The same as `ironfield_connect_with_flags`, for a game that names its `build`, which may be null.
+// If the match names a build, a game of another or of none gets the notice `FAILED` at once.
+//
+// # Safety
+// Every string ends with a zero.
+struct IronfieldClient *ironfield_connect_as_build(const char *pass_json,
+                                                   const struct IronfieldOptions *options,
+                                                   uint32_t flags,
+                                                   const char *build);
+
 // Disconnects and frees the client, which may be null. A new client can still rejoin the seat.
 //
 // # Safety

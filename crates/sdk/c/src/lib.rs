@@ -24,8 +24,10 @@ use ironfield_client::protocol::Pass;
 use ironfield_client::{
     Client, Config, Failure, Notice, Options, Request, SendError, Transport, Trust,
 };
+use std::collections::BTreeSet;
 use std::ffi::{CStr, c_char};
 use std::mem::MaybeUninit;
+use std::sync::Mutex;
 use std::time::Duration;
 
 /// A player's or a spectator's connection to one match. It fails over and resends by itself.
@@ -108,6 +110,16 @@ unsafe fn read_bytes<'a>(bytes: *const u8, len: usize) -> &'a [u8] {
     if bytes.is_null() { &[] } else { unsafe { std::slice::from_raw_parts(bytes, len) } }
 }
 
+/// Keeps one copy of each build's name for the life of the process, which is normally of one build.
+fn intern(name: &[u8]) -> &'static str {
+    static NAMES: Mutex<BTreeSet<&str>> = Mutex::new(BTreeSet::new());
+    let (name, mut names) =
+        (String::from_utf8_lossy(name), NAMES.lock().expect("nothing here panics"));
+    let kept = names.get(&*name).copied().unwrap_or_else(|| name.into_owned().leak());
+    names.insert(kept);
+    kept
+}
+
 fn read_pass(json: Option<&[u8]>) -> Result<Pass, String> {
     ironfield_json::from_slice(json.unwrap_or_default())
         .map_err(|error| format!("the pass is not valid: {error}"))
@@ -162,8 +174,25 @@ pub unsafe extern "C" fn ironfield_connect_with_flags(
     flags: u32,
 ) -> *mut IronfieldClient {
     // SAFETY: as the caller promises.
-    let (pass, options) =
-        unsafe { (read_text(pass_json), options.map(|given| read_options(given))) };
+    unsafe { ironfield_connect_as_build(pass_json, options, flags, std::ptr::null()) }
+}
+
+/// The same as `ironfield_connect_with_flags`, for a game that names its `build`, which may be null.
+/// If the match names a build, a game of another or of none gets the notice `FAILED` at once.
+///
+/// # Safety
+/// Every string ends with a zero.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ironfield_connect_as_build(
+    pass_json: *const c_char,
+    options: Option<&IronfieldOptions>,
+    flags: u32,
+    build: *const c_char,
+) -> *mut IronfieldClient {
+    // SAFETY: as the caller promises.
+    let (pass, options, build) = unsafe {
+        (read_text(pass_json), options.map(|given| read_options(given)), read_text(build))
+    };
     let connect = || {
         if flags & !(IRONFIELD_NO_STANDBY | IRONFIELD_NO_RESYNC) != 0 {
             return Err(format!(
@@ -173,6 +202,7 @@ pub unsafe extern "C" fn ironfield_connect_with_flags(
         let mut options = options.transpose()?.unwrap_or_default();
         options.config.standby = flags & IRONFIELD_NO_STANDBY == 0;
         options.config.resync = flags & IRONFIELD_NO_RESYNC == 0;
+        options.config.build = build.map(intern);
         Client::connect(read_pass(pass)?, options).map_err(|error| error.to_string())
     };
     match catch_panic(connect).flatten().map_err(set_error) {

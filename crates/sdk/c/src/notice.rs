@@ -56,6 +56,7 @@ pub struct IronfieldNotice {
 }
 
 impl From<Notice> for IronfieldNotice {
+    #[deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
     fn from(notice: Notice) -> IronfieldNotice {
         use IronfieldNoticeKind as Kind;
         let (kind, number) = match notice {
@@ -75,6 +76,7 @@ impl From<Notice> for IronfieldNotice {
             Notice::Disputed { turn } => (Kind::Disputed, turn),
             Notice::Suspended => (Kind::Suspended, 0),
             Notice::LeaveRefused => (Kind::LeaveRefused, 0),
+            _ => unreachable!("the lint above has every notice listed"),
         };
         IronfieldNotice { kind, number }
     }

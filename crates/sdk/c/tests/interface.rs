@@ -61,6 +61,15 @@ fn bad_arguments_give_an_error_that_says_why() {
         }
         assert!(ironfield_connect_with_flags(pass.as_ptr(), None, 1 << 31).is_null());
         assert!(error().starts_with("the flags"), "{}", error());
+        let of_build_2 =
+            cr#"{"match_id":"00000000000000000000000000000000","ticket":"T~2~","edges":[{"node":1}]}"#;
+        for (build, is_refused) in [(null(), true), (c"1".as_ptr(), true), (c"2".as_ptr(), false)] {
+            let client = ironfield_connect_as_build(of_build_2.as_ptr(), None, 0, build);
+            assert_eq!(ironfield_status(&*client).over, is_refused);
+            ironfield_next_notice(&mut *client, &mut MaybeUninit::uninit());
+            assert!(!is_refused || error().contains("another build"), "{}", error());
+            ironfield_close(client);
+        }
         let client = ironfield_connect(pass.as_ptr(), None);
         assert!(ironfield_next_notice(&mut *client, &mut MaybeUninit::uninit()));
         assert_eq!(error(), "the pass lists no edge");

@@ -134,7 +134,11 @@ impl Referee {
                 if was_cancelled(&replay) {
                     return Ok(Some("void, since it was cancelled before it started".into()));
                 }
-                let ruling = adjudicate(&replay, Tug::outcome)?;
+                let ruling = match adjudicate(&replay, Tug::outcome) {
+                    Ok(ruling) => ruling,
+                    // Trying again cannot help, and would hold up the rest of the feed.
+                    Err(why) => return Ok(Some(format!("for an official to decide, since {why}"))),
+                };
                 let [honest, mut dishonest, mut forfeits] =
                     [ruling.honest, ruling.dishonest, ruling.forfeits]
                         .map(|seats| names(seats.iter().map(|seat| seat.index()).collect()));

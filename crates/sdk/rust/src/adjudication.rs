@@ -4,6 +4,7 @@
 //! turns decide the game, and nobody can alter those. A backend that plays them learns the truth.
 
 mod absences;
+mod support;
 
 use crate::Game;
 use absences::Absences;
@@ -13,6 +14,7 @@ use ironfield_protocol::{
     Digest, Exit, MatchResult, Outcome, Seat, SeatSet, StateHash, TurnNumber, WonSnapshot,
 };
 use std::collections::{BTreeMap, BTreeSet};
+use support::{Claim, Support};
 
 /// What really happened in a match, and which seats said so.
 ///
@@ -57,7 +59,8 @@ pub struct FormerOccupant {
 }
 
 /// Why a replay cannot settle its match.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum AdjudicationError {
     /// The replay does not have the seats' outcomes.
     #[error("the replay has no result: download it with `?version=2`")]
@@ -65,6 +68,27 @@ pub enum AdjudicationError {
     /// The replay stops before the match's last turn.
     #[error("the replay does not reach the end of the match")]
     Incomplete,
+    /// The match names a build of the game, and [`Game::build`] is another or none.
+    #[error(
+        "the match needs build {needed} of the game, and this referee {}",
+        own.map_or("names no `build`".into(), |it| format!("is {it}"))
+    )]
+    OtherBuild {
+        /// The match's build.
+        needed: String,
+        /// The referee's.
+        own: Option<&'static str>,
+    },
+    /// The referee would blame a seat, and no seat bears it out. Either it plays by other rules than the players did, or
+    /// all who spoke were wrong. A person must find out which, and can then use [`adjudicate_regardless`].
+    #[error(
+        "this referee's world after turn {turn} matches no seat's: either it is another build than \
+         the players', or they were all wrong"
+    )]
+    MatchesNoSeat {
+        /// The turn of which the seats said something else.
+        turn: TurnNumber,
+    },
 }
 
 /// Plays `replay` from its seed, and compares what each seat said with what really happened.
@@ -76,15 +100,40 @@ pub enum AdjudicationError {
 /// what they led to is no liar. Seats that have passed off a snapshot whose hash or bytes are false
 /// are dishonest. Any other may have loaded it, so what it says of later turns is no lie, and it is no quitter if it then goes.
 ///
+/// A referee that has been patched since the match would find honest players wrong. So it blames nobody
+/// unless some seat gave the same hash as it has, for that turn or a later one.
+///
 /// Take the replay from your own cluster, never from a player: anyone can write a valid replay.
 pub fn adjudicate<G: Game>(
     replay: &Replay,
     outcome_of: impl Fn(&G) -> Option<Vec<u8>>,
 ) -> Result<Ruling, AdjudicationError> {
+    let (ruling, support) = judge(replay, outcome_of)?;
+    let unsupported = support.first_unsupported(replay.header().spec.build.is_some());
+    unsupported.map_or(Ok(ruling), |turn| Err(AdjudicationError::MatchesNoSeat { turn }))
+}
+
+/// Like [`adjudicate`], but rules even if this referee matches no seat. Use it once a person has made sure that the
+/// referee is the players' build.
+pub fn adjudicate_regardless<G: Game>(
+    replay: &Replay,
+    outcome_of: impl Fn(&G) -> Option<Vec<u8>>,
+) -> Result<Ruling, AdjudicationError> {
+    judge(replay, outcome_of).map(|(ruling, _)| ruling)
+}
+
+fn judge<G: Game>(
+    replay: &Replay,
+    outcome_of: impl Fn(&G) -> Option<Vec<u8>>,
+) -> Result<(Ruling, Support), AdjudicationError> {
+    if let Some(needed) = replay.header().spec.build.clone().filter(|it| G::build() != Some(it)) {
+        return Err(AdjudicationError::OtherBuild { needed, own: G::build() });
+    }
     let result = replay.result().ok_or(AdjudicationError::NoResult)?;
     if !replay.is_complete() {
         return Err(AdjudicationError::Incomplete);
     }
+    let mut support = Support::default();
     let reported = reported_hashes(replay);
     let mut world = G::begin(&replay.header().spec);
     let (mut decided, mut forged_at) = (None, None);
@@ -108,7 +157,11 @@ pub fn adjudicate<G: Game>(
             }
             for &(seat, word) in hashes {
                 let is_lie = is_false(word) && forged_at.is_none();
-                match former_occupant(result, seat, turn.number()) {
+                let former = former_occupant(result, seat, turn.number());
+                if is_lie || !is_false(word) {
+                    support.note((seat, former), word.claim(), turn.number(), !is_lie);
+                }
+                match former {
                     Some(at) => former_liars.extend(is_lie.then_some((seat, at))),
                     None if is_lie => dishonest.insert(seat),
                     None if is_false(word) => mistaken.insert(seat),
@@ -136,10 +189,16 @@ pub fn adjudicate<G: Game>(
             let is_true = |(turn, outcome): &(TurnNumber, Outcome)| {
                 outcome == given && Some(*turn) < said.turns_at_outcome
             };
-            if !decided.as_ref().is_some_and(is_true) {
+            let is_true = decided.as_ref().is_some_and(is_true);
+            let may_be_misled = forged_at.is_some() && forged_at < said.turns_at_outcome;
+            if !is_true {
                 recovered.remove(seat);
-                let may_be_misled = forged_at.is_some() && forged_at < said.turns_at_outcome;
                 if may_be_misled { &mut mistaken } else { &mut dishonest }.insert(seat);
+            }
+            if is_true || !may_be_misled {
+                let newest = said.turns_at_outcome.unwrap_or(0).saturating_sub(1);
+                let turn = ending.map_or(newest, |(last, _)| last.min(newest));
+                support.note((seat, None), Claim::Outcome, turn, is_true);
             }
         }
         let is_excused = said.removed && said.occupants.last().is_none_or(|it| it.exit.is_none());
@@ -169,7 +228,7 @@ pub fn adjudicate<G: Game>(
             outcome.is_none() && contenders >= 2 && (reason != EndReason::Requested || is_suspended)
         })
         .map(|(last, _)| last);
-    Ok(Ruling {
+    let ruling = Ruling {
         outcome,
         honest: spoke - mistaken - dishonest,
         dishonest,
@@ -177,7 +236,8 @@ pub fn adjudicate<G: Game>(
         forfeits: dishonest | absent,
         resume_from,
         former_occupants,
-    })
+    };
+    Ok((ruling, support))
 }
 
 /// Which of the seat's occupants had it at `turn`, unless that is the last.
@@ -194,6 +254,13 @@ enum Word {
 }
 
 impl Word {
+    fn claim(self) -> Claim {
+        match self {
+            Word::Hash(_) => Claim::Hash,
+            Word::Digest(_) => Claim::Digest,
+        }
+    }
+
     fn all_of(won: &WonSnapshot) -> impl Iterator<Item = Word> {
         [Word::Hash(won.hash)].into_iter().chain(won.digest.map(Word::Digest))
     }

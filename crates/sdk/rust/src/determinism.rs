@@ -21,6 +21,11 @@ pub trait Game: Sized {
     fn save(&self) -> Vec<u8>;
     /// Deserialises a world. Returns `None` if `state` is not something that `save` returned.
     fn load(state: &[u8]) -> Option<Self>;
+    /// The name of this build of the game, as in [`Config::build`](crate::Config::build). A referee
+    /// needs it for matches that name a build.
+    fn build() -> Option<&'static str> {
+        None
+    }
 }
 
 /// A way in which a game failed [`check_determinism`]. Its message names the likely causes.

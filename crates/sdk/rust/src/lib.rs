@@ -35,7 +35,9 @@ mod standby;
 mod trace;
 mod upload;
 
-pub use adjudication::{AdjudicationError, FormerOccupant, Ruling, adjudicate};
+pub use adjudication::{
+    AdjudicationError, FormerOccupant, Ruling, adjudicate, adjudicate_regardless,
+};
 pub use caches::Fetch;
 pub use client::{Client, Options};
 pub use determinism::{Game, Nondeterminism, check_determinism};

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 /// News for the game's user interface. A game may ignore every notice and still stay in sync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub enum Notice {
     /// An edge has accepted the client.
     Connected {
@@ -75,6 +76,7 @@ pub enum Notice {
 
 /// The reason why a client has stopped trying to connect. `renew` makes it try again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum Failure {
     /// An edge closed the connection for a reason that retrying will not fix.
     #[error(transparent)]
@@ -99,6 +101,11 @@ pub enum Failure {
     /// The pass has no address to connect to.
     #[error("the pass lists no edge")]
     NoEdges,
+    /// The match names a build of the game, and [`Config::build`](crate::Config::build) is another or none.
+    #[error(
+        "the match needs another build of the game; update the game, or give its SDK the option `build`"
+    )]
+    OtherBuild,
 }
 
 /// `renew` was given a pass for another match or another seat, or only one of the two is for a broadcast. The client keeps the one that it had.

@@ -1,4 +1,6 @@
-use ironfield_client::{AdjudicationError, FormerOccupant, Game, Ruling, adjudicate};
+use ironfield_client::{
+    AdjudicationError, FormerOccupant, Game, Ruling, adjudicate, adjudicate_regardless,
+};
 use ironfield_protocol::replay::{Header, Replay};
 use ironfield_protocol::turn::{Divergence, EndReason, Event, Turn, TurnWriter};
 use ironfield_protocol::{
@@ -29,10 +31,19 @@ impl Game for Clock {
     fn load(state: &[u8]) -> Option<Clock> {
         state.first().copied().map(Clock)
     }
+
+    fn build() -> Option<&'static str> {
+        Some("clock-2")
+    }
 }
 
 fn rule(replay: &Replay) -> Result<Ruling, AdjudicationError> {
     adjudicate(replay, |clock: &Clock| (clock.0 >= 5).then(|| vec![clock.0]))
+}
+
+/// For a replay whose only hashes are lies, so that no seat bears the referee out.
+fn rule_regardless(replay: &Replay) -> Ruling {
+    adjudicate_regardless(replay, |clock: &Clock| (clock.0 >= 5).then(|| vec![clock.0])).unwrap()
 }
 
 fn hashes(of_seats: &[u64]) -> Vec<(Seat, StateHash)> {
@@ -48,7 +59,16 @@ fn replay_of_turns(
     turns: impl IntoIterator<Item = Vec<Event>>,
     outcomes: [Option<u8>; 2],
 ) -> Replay {
-    let mut replay = Replay::new(Header::default());
+    replay_of_build(None, turns, outcomes)
+}
+
+fn replay_of_build(
+    build: Option<&str>,
+    turns: impl IntoIterator<Item = Vec<Event>>,
+    outcomes: [Option<u8>; 2],
+) -> Replay {
+    let spec = MatchSpec { build: build.map(String::from), ..MatchSpec::default() };
+    let mut replay = Replay::new(Header { spec, ..Header::default() });
     for (number, events) in (0..).zip(turns) {
         let mut bytes = Vec::new();
         let mut turn = TurnWriter::new(&mut bytes, number);
@@ -221,7 +241,7 @@ fn each_occupant_of_a_seat_answers_only_for_itself() {
             Occupant { from_turn: Some(2), ..Occupant::default() },
         ];
         replay.set_result(Some(result));
-        let ruling = rule(&replay).unwrap();
+        let ruling = rule_regardless(&replay);
         let expected = FormerOccupant {
             seat,
             player: None,
@@ -275,7 +295,7 @@ fn a_reissue_excuses_only_the_occupant_whose_pass_it_revoked() {
             reissued_at: reissues.iter().map(|&at| (seat, at)).collect(),
             snapshots: vec![],
         });
-        let ruling = rule(&replay).unwrap();
+        let ruling = rule_regardless(&replay);
         assert_eq!((ruling.former_occupants[0].dishonest, ruling.dishonest.contains(seat)), liars);
     }
 }
@@ -301,7 +321,7 @@ fn a_forks_player_does_not_answer_for_whoever_had_its_seat_earlier_in_the_parent
     for (about, is_liar) in [(1, false), (2, true)] {
         let events =
             [started(), Event::Left { seat }, assigned.clone(), started(), lie(seat, about)];
-        let ruling = rule(&replay(played(8, &events, &[]), [None; 2])).unwrap();
+        let ruling = rule_regardless(&replay(played(8, &events, &[]), [None; 2]));
         assert_eq!(ruling.dishonest.contains(seat), is_liar);
     }
 }
@@ -329,7 +349,7 @@ fn a_seat_that_goes_after_a_forgery_is_no_quitter() {
             let forgery =
                 WonSnapshot { turn, hash: 666.into(), seats: SeatSet::all(1), digest: None };
             replay.set_remarks(Remarks { reissued_at: vec![], snapshots: vec![forgery] });
-            adjudicate(&replay, |_: &Clock| None).unwrap()
+            undecided(&replay)
         };
         let ruling = rule(replay(played(8, &events, &[]), [None; 2]));
         assert_eq!(ruling.forfeits, SeatSet::all(1 + u8::from(has_quit)));
@@ -340,7 +360,7 @@ fn a_seat_that_goes_after_a_forgery_is_no_quitter() {
 }
 
 fn undecided(replay: &Replay) -> Ruling {
-    adjudicate(replay, |_: &Clock| None).unwrap()
+    adjudicate_regardless(replay, |_: &Clock| None).unwrap()
 }
 
 /// Gives seat 1 occupants with these first turns and exits.
@@ -480,4 +500,60 @@ fn a_fork_makes_no_quitter_of_a_seat_that_left_after_a_forgery() {
         replay.set_remarks(Remarks { reissued_at: vec![], snapshots: vec![forgery] });
         assert_eq!(undecided(&replay).forfeits.contains(Seat(1)), has_quit);
     }
+}
+
+#[test]
+fn a_referee_that_matches_no_seat_blames_nobody() {
+    let flag = |turn, all: &[u64]| {
+        Event::Diverged(Divergence { turn, minority: SeatSet::EMPTY, hashes: hashes(all) })
+    };
+    let (idle, quits) = (Event::SnapshotDue, Event::Left { seat: Seat(1) });
+    let cases = [
+        ("one stays", played(8, &[quits], &[666]), [None; 2], Err(7)),
+        ("both stay", played(8, &[], &[666, 666]), [Some(5); 2], Err(7)),
+        ("both leave", played(8, &[], &[]), [Some(6), None], Err(4)),
+        ("right only at first", played(8, &[flag(0, &[1, 9])], &[666, 667]), [None; 2], Err(7)),
+        ("right later", played(8, &[idle.clone(), flag(1, &[8, 9])], &[8]), [None; 2], Ok(0b11)),
+        ("a known liar stays", played(8, &[idle, flag(1, &[9, 2])], &[666]), [None; 2], Ok(0b01)),
+        ("a true outcome", played(8, &[], &[]), [Some(6), Some(5)], Ok(0b01)),
+    ];
+    for (case, events, outcomes, expected) in cases {
+        let dishonest = rule(&replay(events, outcomes)).map(|it| it.dishonest);
+        let expected = expected.map_err(|turn| AdjudicationError::MatchesNoSeat { turn });
+        assert_eq!(dishonest, expected.map(SeatSet::from_bits), "{case}");
+    }
+}
+
+#[test]
+fn a_referee_that_only_saves_other_bytes_blames_nobody_unless_its_build_is_the_matchs() {
+    let won = |turn: u32, state| WonSnapshot {
+        turn,
+        hash: u64::from(turn + 1).into(),
+        seats: SeatSet::all(1),
+        digest: Some(Digest::of(&[state])),
+    };
+    let forged = Ok(SeatSet::all(1));
+    for (build, snapshots, expected) in [
+        (None, vec![won(1, 9)], Err(AdjudicationError::MatchesNoSeat { turn: 1 })),
+        (None, vec![won(0, 1), won(1, 9)], forged.clone()),
+        (Some("clock-2"), vec![won(1, 9)], forged),
+    ] {
+        let turns = played(8, &[], &[8, 8]).into_iter().map(|it| vec![it]);
+        let mut replay = replay_of_build(build, turns, [None; 2]);
+        replay.set_remarks(Remarks { snapshots, ..Remarks::default() });
+        assert_eq!(rule(&replay).map(|it| it.dishonest), expected);
+    }
+}
+
+#[test]
+fn only_a_referee_of_the_build_that_a_match_names_rules_on_it() {
+    let of = |build| {
+        let turns = played(8, &[], &[]).into_iter().map(|it| vec![it]);
+        replay_of_build(Some(build), turns, [Some(6), None])
+    };
+    assert_eq!(rule(&of("clock-2")).unwrap().dishonest, SeatSet::all(1));
+    let newer = adjudicate_regardless(&of("clock-1"), |_: &Clock| None).unwrap_err().to_string();
+    assert_eq!(newer, "the match needs build clock-1 of the game, and this referee is clock-2");
+    let unnamed = adjudicate(&of("clock-1"), |_: &Idle| None);
+    assert_eq!(unnamed, Err(AdjudicationError::OtherBuild { needed: "clock-1".into(), own: None }));
 }

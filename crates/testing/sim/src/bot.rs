@@ -100,6 +100,7 @@ fn join(pass: &Pass, world: &mut World) -> Session {
     // A client that plays from the seed never reloads.
     let from_seed = from_seed && !world.scenario.has_desync;
     let config = Config {
+        build: None,
         seed,
         jitter_buffer,
         from_seed,

@@ -37,7 +37,7 @@ export function ReplayPage({ id }: { id: string }) {
         </a>
       </Heading>
       <div class="columns aside">
-        {isReferenceGame(replay.spec.setup) ? (
+        {isReferenceGame(replay.spec.setup) && !replay.spec.build ? (
           <Viewer replay={replay} />
         ) : (
           <Summary replay={replay} />

@@ -10,6 +10,7 @@ use crate::overload::debts::Account;
 use crate::sweep::alive_after;
 use crate::{ConnId, Edge, PassUse};
 use ironfield_protocol::broadcast::EVERY_SNAPSHOT;
+use ironfield_protocol::build::OTHER_BUILD;
 use ironfield_protocol::client::{CloseReason, SUPERSEDED, Start};
 use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::ticket::{Grant, Ticket};
@@ -138,7 +139,10 @@ impl Edge {
         id: ConnId,
         ticket: &str,
     ) -> Result<Ticket, Disconnect> {
-        let ticket = self.keys.verify(ticket, self.unix_s).map_err(|why| (why, ""))?;
+        let ticket = self
+            .keys
+            .verify(ticket, self.unix_s)
+            .map_err(|why| (why, if why == CloseReason::BadVersion { OTHER_BUILD } else { "" }))?;
         self.gate.authenticated(id);
         if matches!(ticket.grant, Grant::Seat(seat) if seat.0 >= SEATS_MAX) {
             return Err((CloseReason::BadTicket, "no match has that seat"));

@@ -14,7 +14,10 @@ pub fn open(feed: Feed, room: MatchId, from: Option<TurnNumber>, state: &State, 
         let why = FeedCloseReason::NoSuchMatch;
         return cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why });
     };
-
+    if !hosted.room.spec().fits(cx.out.edge_format(feed.edge)) {
+        let why = FeedCloseReason::Overloaded;
+        return cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why });
+    }
     cx.feeds.rooms.insert(feed, (room.group(), slot));
     feed.tell_of_match(state, hosted, from, None, hosted.room.new_withdrawals(&mut 0), cx);
 }

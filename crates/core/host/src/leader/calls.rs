@@ -13,6 +13,7 @@ use crate::storage::refusals::Request;
 use ironfield_core_room::{Order, Room};
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::{FeedCloseReason, GROUP_HEARTBEAT_INTERVAL, ToEdge, ToHost};
 use std::time::Duration;
 
@@ -134,6 +135,9 @@ impl Leading<'_> {
             }
             Call::Create { id, ref spec, ref label, recorded, ref registration } => {
                 spec.check().map_err(|why| Refusal::Invalid(why.to_string()))?;
+                if spec.build.is_some() {
+                    self.cx.require_format(Format(4), "no match can name a `build`")?;
+                }
 
                 if label.len() > LABEL_BYTES_MAX {
                     return Err(Refusal::Invalid(format!(

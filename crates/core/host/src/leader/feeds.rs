@@ -32,6 +32,7 @@ impl Leading<'_> {
         }
         let due_in = self.leader.due_in(self.cx.now, slot, hosted);
         let feeds_max = feeds_max(hosted.room.spec());
+        let can_serve = hosted.room.spec().fits(self.cx.out.edge_format(edge));
         self.leader.serial += 1;
         let name = self.leader.serial;
         if urgency == Urgency::Player
@@ -39,8 +40,9 @@ impl Leading<'_> {
         {
             led.subscribers.make_room_for_a_player(feeds_max, self.cx);
         }
-        let has_place =
-            |led: &&mut Led| led.sequencer.is_some() && led.subscribers.feeds.len() < feeds_max;
+        let has_place = |led: &&mut Led| {
+            can_serve && led.sequencer.is_some() && led.subscribers.feeds.len() < feeds_max
+        };
         let Some(led) = self.leader.led(slot).filter(has_place) else {
             return self
                 .cx

@@ -3,7 +3,7 @@
 use crate::seating::{assignment, come};
 use crate::table::{TRUE, Table, spec};
 use fastrand::Rng;
-use ironfield_client::{Game, adjudicate};
+use ironfield_client::{Game, adjudicate_regardless};
 use ironfield_core_room::Order;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::registration::Policy;
@@ -146,7 +146,7 @@ fn no_player_forfeits_who_plays_on_or_still_has_time_to_come() {
         table.turns.iter().for_each(|turn| replay.push(turn).unwrap());
         replay.set_result(Some(table.room.result()));
         replay.set_remarks(table.room.status().remarks);
-        let ruling = adjudicate(&replay, |_: &Stalemate| None).unwrap();
+        let ruling = adjudicate_regardless(&replay, |_: &Stalemate| None).unwrap();
         assert!(!ruling.forfeits.contains(HONEST), "seed {seed}: {:?}", table.events());
         let last = ruling
             .forfeits

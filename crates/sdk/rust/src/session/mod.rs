@@ -28,9 +28,9 @@ use crate::saved_states::SavedStates;
 use crate::standby::Standby;
 use crate::upload::Uploads;
 use crate::{Failure, Notice, Stats, WrongPass};
-use ironfield_protocol::Pass;
 use ironfield_protocol::client::{ClientMessage, Start};
 use ironfield_protocol::{Link, MatchId, MatchSpec, NodeId, Seat, Time, TurnNumber};
+use ironfield_protocol::{Pass, build};
 use std::time::Duration;
 
 /// An idle player sends a ping this often. An edge disconnects a player after three times as long.
@@ -61,6 +61,9 @@ pub struct Config {
     /// Whether to load the majority's snapshot once it has outvoted this game's hash, and play on from
     /// that. The default is true, but a client that plays `from_seed` never does.
     pub resync: bool,
+    /// The name of this build of the game. A match that names another build is refused with
+    /// [`Failure::OtherBuild`], and so is any match that names one if this is `None`.
+    pub build: Option<&'static str>,
     /// Whether to keep a record for [`Session::next_trace`].
     // It lets the load tester and the simulator check what a client saw. Off by default, since the
     // record grows until it is read; its cost was not measured. Turn it on only in such a tool.
@@ -77,6 +80,7 @@ impl Default for Config {
             from_seed: false,
             standby: true,
             resync: true,
+            build: None,
             #[cfg(feature = "test-hooks")]
             trace: false,
         }
@@ -170,7 +174,7 @@ impl Session {
             .fold(config.seed, |seed, byte| seed.rotate_left(7) ^ u64::from(byte));
         let mut session = Session {
             config,
-            ticket: pass.ticket,
+            ticket: build::shown_by(config.build, pass.ticket),
             pass_for: (pass.match_id, pass.seat),
             seat: pass.seat,
             spec: None,
@@ -323,6 +327,9 @@ impl Session {
         if self.state != SessionState::Receiving {
             return;
         }
+        if self.spec.is_none() && !build::fits(self.config.build, build::needed_by(&self.ticket)) {
+            return self.fail(Failure::OtherBuild);
+        }
         if self.is_viewer() {
             return self.tick_viewer(now);
         }
@@ -406,6 +413,7 @@ impl Session {
     /// again, and takes its seat back if another game had taken it. A pass of a later assignment
     /// takes back the inputs that are in no turn, and any outcome, `finish`, `leave` or vote to pause.
     pub fn renew(&mut self, now: Time, pass: Pass) -> Result<(), WrongPass> {
+        let pass = Pass { ticket: build::shown_by(self.config.build, pass.ticket), ..pass };
         if (pass.match_id, pass.seat) != self.pass_for || pass.caches.is_empty() == self.is_viewer()
         {
             return Err(WrongPass);

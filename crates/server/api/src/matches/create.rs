@@ -212,6 +212,15 @@ impl Node {
             answer = self.call_cell(cell, request) => answer,
             error = self.until_unreachable(cell) => Err(error),
         };
+        // A node on the way to the leader speaks an older format, so the leader cannot have had the call.
+        if let (Call::Create { spec, .. }, Err(why)) = (&request.call, &answer)
+            && spec.build.is_some()
+            && why.code() == ironfield_protocol::api::ProblemCode::Conflict
+        {
+            return Ok(Err(Refusal::NoEffect(format!(
+                "no match can name a `build` until this node and every node of cell {cell} are upgraded"
+            ))));
+        }
         answer.map_err(|why| {
             let is_down = self.is_unreachable(&self.membership.view(), cell);
             let mut error = match request.call {

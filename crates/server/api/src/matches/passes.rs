@@ -157,9 +157,10 @@ impl Node {
             )));
         }
         let caches = request.caches.iter().map(|it| cache_url(it)).collect::<Result<_>>()?;
-        self.call_cell(self.cell_to_read(match_id), &Inspect(match_id)).await?;
-        let (keys, now) = (self.keys.tickets(), clock::unix_s());
-        let ticket = ironfield_core_origin::ticket(&keys, match_id, now, lifetime);
+        let status = self.call_cell(self.cell_to_read(match_id), &Inspect(match_id)).await?;
+        let (keys, build, now) =
+            (self.keys.tickets(), status.spec.build.as_deref(), clock::unix_s());
+        let ticket = ironfield_core_origin::ticket(&keys, match_id, build, now, lifetime);
         Ok(Pass { match_id, seat: None, occupancy: None, ticket, edges: vec![], caches })
     }
 
@@ -242,7 +243,8 @@ impl Node {
             Grant::Seat(seat) => Some(seat),
             Grant::View { .. } => None,
         };
-        let ticket = self.keys.tickets().sign_for(&ticket, status.room.needs_version_2);
+        let build = status.spec.build.as_deref();
+        let ticket = self.keys.tickets().sign_for(&ticket, status.room.needs_version_2, build);
         let result = seat.and_then(|it| seat_result(status, it));
         let present = result.filter(|it| it.pass_generation == generation);
         let occupancy = present.map(|it| it.occupants.len().saturating_sub(1) as u32);

@@ -10,6 +10,7 @@ mod archive_faults;
 mod archive_place;
 mod bad_buckets;
 mod broadcast;
+mod builds;
 mod cells;
 mod cheats;
 mod decommission;

@@ -414,7 +414,9 @@ fn ruling_after(mut turns: Vec<Vec<Event>>, seats: Value) -> String {
     let result = json!({ "agreement": "unconfirmed", "seats": seats });
     let spec = ironfield_protocol::MatchSpec::with_seats(3);
     let mut replay = Replay::new(Header { spec, ..Header::default() });
-    turns.push(vec![Event::Ended { hashes: vec![] }]);
+    // Seat 0's true final hash shows that the referee has the players' rules.
+    let hash = (turns.len() as u64) << 48;
+    turns.push(vec![Event::Ended { hashes: vec![(Seat(0), hash.into())] }]);
     for (number, events) in (0..).zip(turns) {
         let mut bytes = Vec::new();
         let mut turn = TurnWriter::new(&mut bytes, number);

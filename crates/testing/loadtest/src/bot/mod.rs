@@ -65,6 +65,7 @@ impl Bot {
         let recorder = bot_spec.recorded.then(|| Box::new(record::join(now, &bot_spec, context)));
         let BotSpec { match_plan, pass, visit, incarnation, .. } = bot_spec;
         let config = Config {
+            build: None,
             seed: match_plan.spec.seed,
             // Latency is measured until the bot holds a turn, not until a game would display it.
             jitter_buffer: false,

@@ -26,7 +26,7 @@ const BAD_COPY_KEPT_FOR: Duration = ms(5000);
 
 pub fn pass(match_id: MatchId) -> Pass {
     let day = Duration::from_secs(86_400);
-    let ticket = ironfield_core_origin::ticket(&ticket_keys(), match_id, UNIX_S, day);
+    let ticket = ironfield_core_origin::ticket(&ticket_keys(), match_id, None, UNIX_S, day);
     Pass { match_id, seat: None, ticket, edges: vec![], occupancy: None, caches: vec![URL.into()] }
 }
 

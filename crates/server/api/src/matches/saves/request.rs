@@ -63,6 +63,7 @@ impl ForkRequest {
             ("turn_hz", spec.turn_hz == old.turn_hz),
             ("seed", spec.seed == old.seed),
             ("setup", spec.setup == old.setup),
+            ("build", spec.build == old.build),
         ];
         if let Some((field, _)) = fixed.iter().find(|(_, is_same)| !is_same) {
             return Err(Error::bad_request(format_args!(
