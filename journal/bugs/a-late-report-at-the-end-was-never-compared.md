@@ -23,3 +23,5 @@ The wait still ends after 2 s, so a cheat gains no time that withholding its fin
 ## Cost
 
 Such a match has a turn or two more. An old report that comes just as those 2 s run out is still not compared, which P17 (divergence flagged) now says.
+From format 4 its match is then `unconfirmed`, and never `agreed`. So is one whose scan had to do without a lost segment, or that dropped a report beyond a seat's allowance
+(`a_match_with_a_report_that_was_never_compared_is_not_agreed`, `a_match_with_a_report_that_was_dropped_is_not_agreed`). A cheat gains nothing by that, since it could as well withhold its outcome.

@@ -71,7 +71,10 @@ test("only a referee of the build that a match names rules on it", () => {
 test("a game of another build or of none fails before it dials", () => {
   const dial = () => assert.fail("it has dialled");
   const pass = { match_id: "", seat: 0, ticket: "T~2~", edges: [{ node: 1, websocket: "a" }] };
-  for (const [build, end] of [["1", "is 1"], [undefined, "names no `build`"]]) {
+  for (const [build, end] of [
+    ["1", "is 1"],
+    [undefined, "names no `build`"],
+  ]) {
     for (const caches of [[], ["cache"]]) {
       const notice = new Client({ ...pass, caches }, { dial, fetch: dial, build }).nextNotice();
       assert.ok(notice?.kind === "failed" && notice.failure.why === "other_build");
@@ -82,7 +85,10 @@ test("a game of another build or of none fails before it dials", () => {
 
 test("the build that a match names plays it, and rules on its replay", async (t) => {
   const { api } = (await startHosts(t))[0]!;
-  const [spec, own] = [{ turn_hz: 30, build: "1.4+x" }, { ...referenceGame, build: "1.4+x" }];
+  const [spec, own] = [
+    { turn_hz: 30, build: "1.4+x" },
+    { ...referenceGame, build: "1.4+x" },
+  ];
   const { passes } = await api.json<{ passes: Pass[] }>("/v1/matches", { spec });
   const players = passes.map((pass) => join(t, api, pass, undefined, own).client);
   await until("they play", () => players.every((it) => it.playedTurns > 20));

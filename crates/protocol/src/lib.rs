@@ -31,6 +31,7 @@ pub mod smoothness;
 mod spec;
 mod time;
 pub mod turn;
+mod unlisted;
 
 #[cfg(feature = "internal")]
 pub mod api;
@@ -77,6 +78,7 @@ pub use seat_set::SeatSet;
 pub use seat_set::one_byte;
 pub use spec::{MatchSpec, SpecError};
 pub use time::Time;
+pub use unlisted::UnlistedSnapshots;
 
 /// A turn's position in its match, from 0.
 pub type TurnNumber = u32;

@@ -54,8 +54,6 @@ pub struct SeatResult {
 }
 
 /// What a referee needs to know about a match, and can see in neither its turns nor its result.
-///
-/// The order of the fields is part of a replay's layout.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Remarks {
@@ -65,6 +63,9 @@ pub struct Remarks {
     /// Once the match has ended, the snapshots that a player may have loaded on others' word alone.
     #[serde(with = "crate::occupant::added")]
     pub snapshots: Vec<WonSnapshot>,
+    /// What is kept of those for which that list had no room.
+    #[cfg_attr(feature = "internal", serde(with = "crate::format::OptionalSince::<4>"))]
+    pub unlisted: Option<Box<crate::UnlistedSnapshots>>,
 }
 
 /// A snapshot that has won its vote.
@@ -94,7 +95,7 @@ pub enum Agreement {
     /// At least two seats gave an outcome that no turn after `Ending` can have led to, and every
     /// seat that was in play at the end gave one too.
     Agreed,
-    /// Nobody disputes anything, but too few seats gave an outcome.
+    /// Nobody disputes anything, but too few seats gave an outcome, or some hashes were never compared.
     Unconfirmed,
 }
 

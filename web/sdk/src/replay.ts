@@ -13,6 +13,7 @@ import {
 } from "./result.js";
 import { readSpec, type MatchSpec } from "./spec.js";
 import { follows, genesis, hasEvent, parseTurn, type Turn } from "./turn.js";
+import { readUnlisted } from "./unlisted.js";
 
 /** The complete record of a match. */
 export interface Replay {
@@ -84,5 +85,7 @@ function open(file: Uint8Array): { body: Reader } & Pick<Replay, "result" | "rem
   const [result, remarks] = [readResult(preamble), readRemarks(preamble)];
   readOccupancies(preamble, result);
   if (remarks && preamble.remaining > 0) remarks.snapshots = readWonSnapshots(preamble);
+  const unlisted = preamble.remaining > 0 && readUnlisted(preamble);
+  if (remarks && unlisted) remarks.unlisted = unlisted;
   return { result, ...(remarks && { remarks }), body: from };
 }

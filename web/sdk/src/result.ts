@@ -15,6 +15,7 @@ import {
   type SeatHash,
   type Turn,
 } from "./turn.js";
+import { UnlistedCheck, type UnlistedSnapshots } from "./unlisted.js";
 
 /** An entry's index is its tag in a replay. */
 const AGREEMENTS = ["disagreed", "no_show", "agreed", "unconfirmed"] as const;
@@ -83,6 +84,8 @@ export interface Remarks {
    * Older servers kept no `digest` of the bytes.
    */
   snapshots?: { turn: number; hash: bigint; seats: number[]; digest?: Uint8Array }[];
+  /** What is kept of those for which that list had no room. */
+  unlisted?: UnlistedSnapshots;
 }
 
 /**
@@ -138,7 +141,8 @@ export class AdjudicationError extends Error {
 
   /** Creates the error. `why` is the reason as a code for programs. */
   constructor(
-    readonly why: "no_result" | "incomplete" | "other_build" | "matches_no_seat",
+    readonly why:
+      "no_result" | "incomplete" | "other_build" | "matches_no_seat" | "unlisted_forgery",
     message: string,
   ) {
     super(message);
@@ -271,8 +275,14 @@ function judge<World>(
   let outcome: Uint8Array | null = null;
   const rightAtTheEnd = new Set<number>();
   let [decidedAt, forgedAt] = [Infinity, Infinity];
+  const unlisted = remarks?.unlisted && new UnlistedCheck(remarks.unlisted, turns.length);
   for (const turn of turns) {
     game.step(world, turn);
+    unlisted?.note(
+      turn.number,
+      () => game.hash(world),
+      () => game.save?.(world),
+    );
     const answer: Uint8Array | null = outcome === null ? outcomeOf(world) : null;
     // The answer may be a view of memory that the game writes again.
     if (answer) [outcome, decidedAt] = [Uint8Array.from(answer), turn.number];
@@ -298,6 +308,13 @@ function judge<World>(
       if (word.digest && saved) note("digest", equalBytes(word.digest, saved));
     }
     if (won && isFalse(won)) forgedAt = Math.min(forgedAt, turn.number);
+  }
+  const forgedFrom = unlisted?.forgedFrom() ?? null;
+  if (forgedFrom !== null) {
+    throw new AdjudicationError(
+      "unlisted_forgery",
+      `a snapshot from turn ${forgedFrom} on was forged, or this referee is another build than the players'; the match had too many snapshots to show which`,
+    );
   }
   const ending = turns.find((turn) => hasEvent(turn, "ending"));
   for (const [seat, { outcome: said, turnsAtOutcome }] of result.seats.entries()) {

@@ -12,7 +12,7 @@ use crate::postmortems::EvidenceId;
 use crate::state::Attendance;
 use ironfield_protocol::api::Postmortem;
 use ironfield_protocol::client::SnapshotClaim;
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::upstream::Epoch;
 use ironfield_protocol::{
@@ -71,6 +71,8 @@ pub(crate) enum Note {
     Due(Seat, TurnNumber),
     /// A game that has lost this seat may still be playing.
     TwoGames(Seat),
+    /// A hash report will never be compared with all the others.
+    Unjudged(Needs<4>),
 }
 
 /// A fact about a match's result, or about what its officials have done.

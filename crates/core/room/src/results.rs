@@ -27,6 +27,9 @@ pub(crate) struct Results {
     /// Whether the match ended in format 3 or later. An older one keeps the remarks and the agreement that it had.
     #[serde(default, with = "Since::<3>")]
     pub shows_digests: bool,
+    /// Whether a hash report could not be compared with all the others, so that a divergence may have no flag.
+    #[serde(default, with = "Since::<4>")]
+    pub has_unjudged_reports: bool,
 }
 
 /// What a seat said that the outcome was, and when it said so.
@@ -94,7 +97,12 @@ impl MatchState {
         let may_mislead = |won: &WonSnapshot| !self.possible_loaders(won, seats).is_empty();
         let wins = (self.phase == Phase::Ended)
             .then(|| self.snapshot_votes.wins(self.results.shows_digests));
-        Remarks { reissued_at, snapshots: wins.into_iter().flatten().filter(may_mislead).collect() }
+        let unlisted = wins.as_ref().and_then(|_| self.snapshot_votes.withdrawals.unlisted.clone());
+        Remarks {
+            reissued_at,
+            unlisted,
+            snapshots: wins.into_iter().flatten().filter(may_mislead).collect(),
+        }
     }
 
     /// The seats whose present player has not vouched for a snapshot, and may have loaded it on others' word.
@@ -168,7 +176,10 @@ impl MatchState {
             Agreement::Disagreed
         } else if self.results.shows_digests && self.has_disputer_out_of_play(no_shows) {
             Agreement::Disagreed
-        } else if timely.len() >= 2 && content.covers(self.playing) {
+        } else if timely.len() >= 2
+            && content.covers(self.playing)
+            && !self.results.has_unjudged_reports
+        {
             Agreement::Agreed
         } else {
             Agreement::Unconfirmed

@@ -255,7 +255,7 @@ impl Room {
                 }
             }
         }
-        self.state.advance(Link(*link), &self.spec);
+        self.state.advance(Link(*link), &self.spec, format);
         self.state.snapshot_votes.withdrawals.keep_to(format);
         Ok(())
     }

@@ -486,7 +486,10 @@ impl Sequencer {
         let state = &self.record.state;
         let is_last = self.suspension.is_some() && self.snapshot_every > 0;
         let due = is_last || state.turns > 0 && state.turns.is_multiple_of(self.snapshot_every);
-        if (due || has_diverged) && state.ending.is_none() {
+        if (due || has_diverged)
+            && state.ending.is_none()
+            && state.snapshot_votes.withdrawals.has_room_for_more_wins()
+        {
             self.record.event(Event::SnapshotDue);
             self.all_votes_closed = false;
         }

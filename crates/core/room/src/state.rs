@@ -211,6 +211,7 @@ impl MatchState {
             Note::TwoGames(seat) => _ = self.seating.two_games.insert(seat, self.turns + 1),
             Note::NewGame(seat, from) => _ = self.seating.new_games.insert(seat, from),
             Note::Due(seat, turn) => self.seating.set_due(seat, turn),
+            Note::Unjudged(_) => self.results.has_unjudged_reports = true,
             Note::FirstSeq(seat, seq) => self.first_seq[seat] = Some(seq),
         }
     }
@@ -342,13 +343,13 @@ impl MatchState {
     }
 
     /// Completes the turn that is being added.
-    pub fn advance(&mut self, link: Link, spec: &MatchSpec) {
+    pub fn advance(&mut self, link: Link, spec: &MatchSpec, format: Format) {
         if std::mem::take(&mut self.snapshot_due) {
             let barred = self.left | self.results.players.second_seats(self.left);
             self.snapshot_votes.open(self.turns, link, self.playing, barred, spec);
             let retired = self.snapshot_votes.withdrawals.retired.iter();
             let loaders = retired.map(|won| self.possible_loaders(won, spec.seats)).collect();
-            self.snapshot_votes.withdrawals.trim_retired(loaders);
+            self.snapshot_votes.withdrawals.trim_retired(loaders, format);
         }
         self.link = link;
         self.turns += 1;

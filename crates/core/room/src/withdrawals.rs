@@ -9,7 +9,9 @@ use ironfield_protocol::format::{Format, Since};
 use ironfield_protocol::limits::WITHDRAWALS_KEPT;
 use ironfield_protocol::turn::Divergence;
 use ironfield_protocol::upstream::Withdrawal;
-use ironfield_protocol::{Digest, PerSeat, Seat, SeatSet, StateHash, TurnNumber, WonSnapshot};
+use ironfield_protocol::{
+    Digest, PerSeat, Seat, SeatSet, StateHash, TurnNumber, UnlistedSnapshots, WonSnapshot,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -19,6 +21,10 @@ const OLD_WINS_MAX: usize = WITHDRAWALS_KEPT / 2;
 
 /// The most wins that are kept beyond those, for a referee alone.
 const RETIRED_WINS_MAX: usize = 256;
+
+/// Once the turns of the wins beyond those take this many runs, the match has no more snapshots. A referee must be able
+/// to check every one, and a result's size is limited. Snapshots at regular turns share a run.
+const UNLISTED_RUNS_MAX: usize = 16_384;
 
 /// Who is for and against a claim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +98,9 @@ pub(crate) struct Withdrawals {
     /// The wins that are too old to be watched, and may have misled a seat.
     #[serde(default, with = "Since::<3>")]
     pub retired: Vec<WonSnapshot>,
+    /// What is kept of those that were too many.
+    #[serde(default, with = "Since::<4>")]
+    pub unlisted: Option<Box<UnlistedSnapshots>>,
 }
 
 impl Withdrawals {
@@ -127,17 +136,25 @@ impl Withdrawals {
     }
 
     /// Forgets the retired wins that can have misled nobody, given the seats that may have loaded each. If too
-    /// many remain, those go whose loaders all have many others. So no seat can crowd out the one that misled another.
-    pub fn trim_retired(&mut self, loaders: Vec<SeatSet>) {
+    /// many remain, those whose loaders all have many others are reduced to a checksum.
+    pub fn trim_retired(&mut self, loaders: Vec<SeatSet>, format: Format) {
         let mut kept = Vec::from_iter(self.retired.drain(..).zip(loaders));
         kept.retain(|(_, loaders)| !loaders.is_empty());
         while kept.len() > RETIRED_WINS_MAX {
             let mut counts = PerSeat::<u32>::default();
             kept.iter().flat_map(|(_, loaders)| loaders.iter()).for_each(|seat| counts[seat] += 1);
             let fewest = |&at: &usize| kept[at].1.iter().map(|seat| counts[seat]).min();
-            kept.remove((0..kept.len()).rev().max_by_key(fewest).unwrap_or(0));
+            let (won, _) = kept.remove((0..kept.len()).rev().max_by_key(fewest).unwrap_or(0));
+            if let Some(digest) = won.digest.filter(|_| format >= Format(4)) {
+                self.unlisted.get_or_insert_default().add(won.turn, won.hash, digest, won.seats);
+            }
         }
         self.retired.extend(kept.into_iter().map(|(won, _)| won));
+    }
+
+    /// Whether a referee could still be told of further snapshots.
+    pub fn has_room_for_more_wins(&self) -> bool {
+        self.unlisted.as_ref().is_none_or(|it| it.runs.len() < UNLISTED_RUNS_MAX)
     }
 
     pub fn old_wins(&self) -> impl Iterator<Item = &Win> {

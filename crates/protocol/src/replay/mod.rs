@@ -36,7 +36,7 @@ const MAGIC: &[u8; 8] = b"IFREPLAY";
 const VERSION: u8 = 1;
 const VERSION_WITH_RESULT: u8 = 2;
 /// The longest result. The most seats, with the longest ids and outcomes, take about 275 KiB, and the most
-/// occupants and snapshots take as much again.
+/// occupants and snapshots take as much again. Unlisted snapshots take up to 200 KiB.
 const RESULT_BYTES_MAX: u32 = 1 << 20;
 /// The length of the magic, the version and the codec together.
 const PREAMBLE_BYTES: usize = MAGIC.len() + 2;
@@ -273,20 +273,27 @@ struct Preamble {
 impl Preamble {
     fn new(codec: Codec, result: Option<(&MatchResult, &Remarks)>) -> Preamble {
         let encode = |(result, remarks): (&MatchResult, &Remarks)| {
-            let (mut bytes, occupancies) = (Vec::new(), result.occupancies());
-            frame::put_value(&mut bytes, &(result, remarks));
-            if !occupancies.is_empty() || !remarks.snapshots.is_empty() {
-                frame::put_value(&mut bytes, &occupancies);
-            }
-            if !remarks.snapshots.is_empty() {
-                let all =
-                    remarks.snapshots.iter().map(|it| (it.turn, it.hash, Recipients(it.seats)));
-                frame::put_value(&mut bytes, &Vec::from_iter(all));
-            }
-            let digests = Vec::from_iter(remarks.snapshots.iter().map(|it| it.digest));
-            if digests.iter().any(Option::is_some) {
-                frame::put_value(&mut bytes, &digests);
-            }
+            let Remarks { reissued_at, snapshots, unlisted } = remarks;
+            let mut bytes = Vec::new();
+            frame::put_value(&mut bytes, &(result, reissued_at));
+            // The optional parts that follow the last one in use are left out.
+            let mut len = bytes.len();
+            let mut part = |is_used: bool, put: &dyn Fn(&mut Vec<u8>)| {
+                put(&mut bytes);
+                len = if is_used { bytes.len() } else { len };
+            };
+            let occupancies = result.occupancies();
+            part(!occupancies.is_empty(), &|out| frame::put_value(out, &occupancies));
+            let won =
+                Vec::from_iter(snapshots.iter().map(|it| (it.turn, it.hash, Recipients(it.seats))));
+            part(!won.is_empty(), &|out| frame::put_value(out, &won));
+            let digests = Vec::from_iter(snapshots.iter().map(|it| it.digest));
+            part(digests.iter().any(Option::is_some), &|out| frame::put_value(out, &digests));
+            let unlisted = unlisted
+                .as_ref()
+                .map(|it| (&it.runs, it.hashes, it.digests, Recipients(it.vouchers)));
+            part(unlisted.is_some(), &|out| frame::put_value(out, &unlisted));
+            bytes.truncate(len);
             bytes
         };
         Preamble { codec, encoded_result: result.map(encode) }
@@ -328,10 +335,10 @@ impl Preamble {
     }
 }
 
-/// All but the result may be absent. Bytes that follow the digests are ignored, so that a later version can add more.
+/// All but the result may be absent. Bytes that follow the known parts are ignored, so that a later version can add more.
 fn parse_result(mut bytes: &[u8]) -> Result<(MatchResult, Remarks), ReplayError> {
     let mut result: MatchResult = frame::take_value(&mut bytes).map_err(|_| ReplayError::Result)?;
-    let mut remarks: Remarks = take_if_present(&mut bytes)?;
+    let reissued_at = take_if_present(&mut bytes)?;
     result.set_occupancies(take_if_present(&mut bytes)?).ok_or(ReplayError::Result)?;
     let snapshots: Vec<_> = take_if_present(&mut bytes)?;
     let mut digests = take_if_present::<Vec<_>>(&mut bytes)?.into_iter();
@@ -341,8 +348,13 @@ fn parse_result(mut bytes: &[u8]) -> Result<(MatchResult, Remarks), ReplayError>
         seats,
         digest: digests.next().flatten(),
     };
-    remarks.snapshots = snapshots.into_iter().map(won).collect();
-    Ok((result, remarks))
+    let snapshots = snapshots.into_iter().map(won).collect();
+    let unlisted = take_if_present::<Option<_>>(&mut bytes)?.map(
+        |(runs, hashes, digests, Recipients(vouchers))| {
+            Box::new(crate::UnlistedSnapshots { runs, hashes, digests, vouchers })
+        },
+    );
+    Ok((result, Remarks { reissued_at, snapshots, unlisted }))
 }
 
 fn take_if_present<'a, T: Deserialize<'a> + Default>(
@@ -405,6 +417,23 @@ mod tests {
                 assert!(Replay::read(&file[..at], BODY_BYTES_MAX).is_err());
             }
         }
+    }
+
+    /// `web/test/unlisted.test.ts` reads the same bytes.
+    #[test]
+    fn unlisted_snapshots_follow_the_other_remarks() {
+        let mut unlisted = Box::<crate::UnlistedSnapshots>::default();
+        for turn in [1, 3, 0] {
+            unlisted.add(turn, 7.into(), crate::Digest::of(&[9]), crate::SeatSet::all(2));
+        }
+        let remarks = Remarks { unlisted: Some(unlisted), ..Remarks::default() };
+        let preamble = Preamble::new(Codec::Plain, Some((&MatchResult::default(), &remarks)));
+        let bytes = preamble.encoded_result.unwrap();
+        assert_eq!(
+            hex::encode(&bytes[9..]),
+            "01020102020000011fc8a6709bdbb84a8651eee00f4684e49d7822aa0f85b0a6f59db1acbe471d28e8f126df6ae68b02dc00617e629c8dd8241b3a2ee8f695442459ef8473a0bf750103"
+        );
+        assert_eq!(parse_result(&bytes).unwrap().1, remarks);
     }
 
     #[test]

@@ -243,7 +243,11 @@ mod tests {
             seats: crate::SeatSet::all(9),
             digest: Some(crate::Digest::of(b"state")),
         };
-        let remarks = Remarks { reissued_at: vec![(crate::Seat(1), 300)], snapshots: vec![won] };
+        let remarks = Remarks {
+            reissued_at: vec![(crate::Seat(1), 300)],
+            snapshots: vec![won],
+            unlisted: Some(Box::default()),
+        };
         let second = all(with_result(&first[..], first.len() as u64, (&added, &remarks)).unwrap());
         replay.set_remarks(remarks);
         replay.set_result(Some(added.clone()));

@@ -5,6 +5,7 @@
 
 mod absences;
 mod support;
+mod unlisted;
 
 use crate::Game;
 use absences::Absences;
@@ -89,6 +90,18 @@ pub enum AdjudicationError {
         /// The turn of which the seats said something else.
         turn: TurnNumber,
     },
+    /// One of the snapshots that the remarks have no room to list is false. The replay does not show which, so a
+    /// forger cannot be told from a victim, and a person must decide.
+    #[error(
+        "a snapshot from turn {from} on was forged, or this referee is another build than the \
+         players'; the match had too many snapshots to show which"
+    )]
+    UnlistedForgery {
+        /// The turn of the first of those snapshots.
+        from: TurnNumber,
+        /// The seats that vouched for all of them, and so for the false one. Others may have too.
+        vouchers: SeatSet,
+    },
 }
 
 /// Plays `replay` from its seed, and compares what each seat said with what really happened.
@@ -134,6 +147,11 @@ fn judge<G: Game>(
         return Err(AdjudicationError::Incomplete);
     }
     let mut support = Support::default();
+    let mut unlisted = replay
+        .remarks()
+        .unlisted
+        .as_deref()
+        .map(|it| unlisted::Check::new(it, replay.turn_count()));
     let reported = reported_hashes(replay);
     let mut world = G::begin(&replay.header().spec);
     let (mut decided, mut forged_at) = (None, None);
@@ -142,6 +160,7 @@ fn judge<G: Game>(
     let mut recovered = SeatSet::EMPTY;
     for turn in replay.turns() {
         world.step(&turn);
+        unlisted.iter_mut().for_each(|it| it.note(turn.number(), &world));
         decided = decided.or_else(|| Some((turn.number(), Outcome(outcome_of(&world)?))));
         if let Some(hashes) = reported.get(&turn.number()) {
             let truth = Word::Hash(world.hash());
@@ -173,6 +192,7 @@ fn judge<G: Game>(
             }
         }
     }
+    unlisted.map_or(Ok(()), unlisted::Check::finish)?;
     let reason = |event| if let Event::Ending { reason } = event { Some(reason) } else { None };
     let ending = replay.turns().find_map(|it| Some((it.number(), it.events().find_map(reason)?)));
     let is_suspended = replay.turns().any(|turn| turn.suspends());

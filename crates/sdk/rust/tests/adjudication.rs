@@ -180,7 +180,11 @@ fn a_substitute_answers_only_for_the_hashes_of_its_own_turns() {
     let events = played(8, &[Event::SnapshotDue, Event::Diverged(lie)], &[8, 8]);
     for (turns, dishonest) in [(1, 0b01), (2, 0)] {
         let mut replay = replay(events.clone(), [Some(5), Some(5)]);
-        replay.set_remarks(Remarks { reissued_at: vec![(Seat(0), turns)], snapshots: vec![] });
+        replay.set_remarks(Remarks {
+            reissued_at: vec![(Seat(0), turns)],
+            snapshots: vec![],
+            unlisted: None,
+        });
         assert_eq!(rule(&replay).unwrap().forfeits, SeatSet::from_bits(dishonest));
     }
 }
@@ -294,6 +298,7 @@ fn a_reissue_excuses_only_the_occupant_whose_pass_it_revoked() {
         replay.set_remarks(Remarks {
             reissued_at: reissues.iter().map(|&at| (seat, at)).collect(),
             snapshots: vec![],
+            unlisted: None,
         });
         let ruling = rule_regardless(&replay);
         assert_eq!((ruling.former_occupants[0].dishonest, ruling.dishonest.contains(seat)), liars);
@@ -348,7 +353,11 @@ fn a_seat_that_goes_after_a_forgery_is_no_quitter() {
         let rule = |mut replay: Replay| {
             let forgery =
                 WonSnapshot { turn, hash: 666.into(), seats: SeatSet::all(1), digest: None };
-            replay.set_remarks(Remarks { reissued_at: vec![], snapshots: vec![forgery] });
+            replay.set_remarks(Remarks {
+                reissued_at: vec![],
+                snapshots: vec![forgery],
+                unlisted: None,
+            });
             undecided(&replay)
         };
         let ruling = rule(replay(played(8, &events, &[]), [None; 2]));
@@ -389,7 +398,7 @@ fn false_bytes_under_a_true_hash_are_blamed_on_those_who_vouched_for_them() {
         let mut replay = replay(played(8, &[], &[8, 666]), [None; 2]);
         let digest = Some(Digest::of(&[state]));
         let won = WonSnapshot { turn: 1, hash: 2.into(), seats: SeatSet::all(1), digest };
-        replay.set_remarks(Remarks { reissued_at: vec![], snapshots: vec![won] });
+        replay.set_remarks(Remarks { reissued_at: vec![], snapshots: vec![won], unlisted: None });
         assert_eq!(undecided(&replay).forfeits, SeatSet::from_bits(liar));
     }
 }
@@ -497,7 +506,11 @@ fn a_fork_makes_no_quitter_of_a_seat_that_left_after_a_forgery() {
         let replay = replay(played(8, &events, &[]), [None; 2]);
         let mut replay = occupied(replay, &[], |it| it.player = Some("bob".into()));
         let forgery = WonSnapshot { turn, hash: 666.into(), seats: SeatSet::all(1), digest: None };
-        replay.set_remarks(Remarks { reissued_at: vec![], snapshots: vec![forgery] });
+        replay.set_remarks(Remarks {
+            reissued_at: vec![],
+            snapshots: vec![forgery],
+            unlisted: None,
+        });
         assert_eq!(undecided(&replay).forfeits.contains(Seat(1)), has_quit);
     }
 }

@@ -40,15 +40,17 @@ impl LateReportsJob {
         self,
         mut read: impl FnMut(SegmentNumber) -> Option<Reports>,
     ) -> Result<ScanResult, LateReportsError> {
-        let mut damaged = None;
+        let (mut damaged, mut is_partial) = (None, false);
         let cold = self.segments.iter().map_while(|&number| {
             let reports = read(number).map(Into::into);
+            is_partial |= reports.is_none();
             let reports = reports.or_else(|| self.lost.contains(&number).then(Bytes::new));
             damaged = reports.is_none().then_some(number);
             reports
         });
         let answer = self.request.run(cold.chain(self.warm));
-        let answer = answer.map_err(|_| LateReportsError::Unreadable)?;
+        let mut answer = answer.map_err(|_| LateReportsError::Unreadable)?;
+        answer.is_partial = is_partial;
         damaged.map_or(Ok(answer), |number| Err(LateReportsError::Damaged(number)))
     }
 }

@@ -71,6 +71,7 @@ impl MatchState {
             ended_unix_s: _,
             finished_in_play: _,
             shows_digests: _,
+            has_unjudged_reports: _,
             outcomes,
             players,
             reissued_at,

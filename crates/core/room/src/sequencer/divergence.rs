@@ -20,6 +20,7 @@ use crate::state::MatchState;
 use crate::{Room, report_log};
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::api::Phase;
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::limits::{WINDOW_REPORTS, reports_per_turn};
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{Seat, SeatSet, StateHash, Time, TurnNumber};
@@ -72,6 +73,8 @@ pub(super) struct DivergenceDetector {
     /// The turns with late reports that wait for the next scan.
     uncompared: Spans,
     uncompared_saved: Option<TurnNumber>,
+    /// Whether a report has been dropped, or compared with only some of the others.
+    has_given_up_a_report: bool,
     pub scans: ScanSchedule,
     scans_begun: u64,
     /// How many entries the report log will have once every record so far is saved.
@@ -121,6 +124,7 @@ impl DivergenceDetector {
             being_judged: 0,
             uncompared: Spans::default(),
             uncompared_saved: room.report_log.uncompared,
+            has_given_up_a_report: false,
             scans: ScanSchedule::new(room.spec().period()),
             scans_begun: 0,
             appended: room.report_log.appended,
@@ -220,10 +224,13 @@ impl DivergenceDetector {
 
     /// Whether every report so far has been compared, and one turn can hold the flags that are owed.
     pub fn has_compared_all(&self) -> bool {
-        self.reporters.iter().all(|reporter| reporter.queued.is_empty())
-            && self.uncompared.first().is_none()
-            && self.scans.is_idle()
-            && self.owed.len() <= self.owed.per_turn
+        !self.has_reports_to_compare() && self.owed.len() <= self.owed.per_turn
+    }
+
+    fn has_reports_to_compare(&self) -> bool {
+        self.reporters.iter().any(|reporter| !reporter.queued.is_empty())
+            || self.uncompared.first().is_some()
+            || !self.scans.is_idle()
     }
 
     /// Saves and compares the reports received since the last tick.
@@ -316,9 +323,11 @@ impl DivergenceDetector {
         let is_late = !self.knows_around(turn);
         let reporter = &self.reporters[seat.index()];
         let allowance = record.state.turns.saturating_add(WINDOW_REPORTS as u32);
-        if is_late
-            && (reporter.late_recorded >= allowance || reporter.recent_late.contains(&(turn, hash)))
-        {
+        if is_late && reporter.recent_late.contains(&(turn, hash)) {
+            return;
+        }
+        if is_late && reporter.late_recorded >= allowance {
+            self.has_given_up_a_report = true;
             return;
         }
         let entry = ReportEntry::Report { turn, seat, hash };
@@ -420,13 +429,22 @@ impl DivergenceDetector {
         }
     }
 
-    /// Saves the turn from which the next leader would have to compare reports.
+    /// Saves the turn from which the next leader would have to compare reports, and whether some never will be.
     pub fn note_uncompared(&mut self, record: &mut RecordBuilder) {
         let late = [self.uncompared.first(), self.scans.first_uncompared()];
         let oldest = late.into_iter().flatten().chain(self.owed.first()).min();
         if oldest != self.uncompared_saved {
             self.uncompared_saved = oldest;
             record.note(Note::Uncompared(oldest));
+        }
+        let is_too_late = record.state.phase == Phase::Ended
+            && (self.has_reports_to_compare()
+                || self.owed.iter().any(|it| !self.reports[&it].is_flagged()));
+        if (self.has_given_up_a_report || is_too_late)
+            && !record.state.results.has_unjudged_reports
+            && let Some(needs) = Needs::met_by(record.format)
+        {
+            record.note(Note::Unjudged(needs));
         }
     }
 
@@ -477,6 +495,7 @@ impl DivergenceDetector {
             return self.scans.ask_again(now);
         };
         self.being_judged = 0;
+        self.has_given_up_a_report |= answer.is_partial;
         for (turn, reported) in answer.reports {
             let mut reported = TurnReports::from(reported);
             let held = self.reports.entry(turn).or_default();

@@ -67,6 +67,10 @@ impl OwedFlags {
         self.turns.contains_key(&turn)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = TurnNumber> {
+        self.turns.keys().copied()
+    }
+
     pub fn first(&self) -> Option<TurnNumber> {
         self.turns.keys().next().copied()
     }

@@ -66,7 +66,7 @@ impl RecordBuilder {
         let mut turn = TurnWriter::new(out, self.state.turns);
         self.events.drain(..).for_each(|event| turn.event(event));
         inputs(&mut turn, &mut self.state);
-        self.state.advance(turn.finish(self.state.link), spec);
+        self.state.advance(turn.finish(self.state.link), spec, self.format);
     }
 
     /// Appends a record of notes alone to `out`, or returns `false` if there are none.

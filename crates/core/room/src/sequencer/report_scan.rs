@@ -81,6 +81,9 @@ pub struct ScanResult {
     pub(super) reports: BTreeMap<TurnNumber, EachSeat>,
     /// The turns that were left for the next scan, because this one had found enough flags.
     pub(super) uncompared: Spans,
+    /// Whether the scan had to do without reports that are on no disk.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub is_partial: bool,
 }
 
 impl ReportScan {
@@ -114,7 +117,7 @@ impl ReportScan {
         }
         reports.retain(|turn, _| owed.contains(turn) || self.is_read_ahead(*turn));
         let reports = reports.into_iter().map(|(turn, it)| (turn, it.into())).collect();
-        Ok(ScanResult { serial: self.serial, owed, reports, uncompared })
+        Ok(ScanResult { serial: self.serial, owed, reports, uncompared, is_partial: false })
     }
 
     fn read_reports(

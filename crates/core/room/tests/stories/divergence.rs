@@ -3,7 +3,7 @@ use ironfield_protocol::client::Action;
 use ironfield_protocol::limits::WINDOW_REPORTS;
 use ironfield_protocol::registration::Policy;
 use ironfield_protocol::turn::{Divergence, Event};
-use ironfield_protocol::{MatchSpec, Seat, frame};
+use ironfield_protocol::{Agreement, MatchSpec, Seat, frame};
 
 const WRONG: u64 = 666;
 
@@ -616,6 +616,55 @@ fn a_scan_that_never_ends_holds_the_last_turn_no_longer_than_a_missing_final_has
     (0..2).for_each(|seat| table.report(seat, 201, TRUE));
     table.run(20);
     assert!(table.room.is_ended());
+}
+
+/// The agreement of a duel whose players give the same outcome, just after `doubt` has befallen it.
+fn agreement_after(doubt: impl Fn(&mut Table)) -> Option<Agreement> {
+    let mut table = all_but_the_last_report(2);
+    table.run_through(1000);
+    doubt(&mut table);
+    (0..2).for_each(|seat| table.finish_with(seat, b"draw"));
+    table.run(40);
+    table.fail_over();
+    table.room.result().agreement
+}
+
+#[test]
+fn a_match_with_a_report_that_was_never_compared_is_not_agreed() {
+    let unanswered = |table: &mut Table| {
+        table.disk_answers = false;
+        table.report(1, 10, WRONG);
+        table.run(1);
+    };
+    let partly_answered = |table: &mut Table| {
+        unanswered(table);
+        let mut answer = table.unanswered.take().unwrap().run([[]; 0]).unwrap();
+        answer.is_partial = true;
+        table.sequencer.scan_finished(table.now, answer);
+        table.run(1);
+        table.fail_over();
+        table.seat_everyone();
+    };
+    assert_eq!(agreement_after(|table| table.report(1, 10, TRUE)), Some(Agreement::Agreed));
+    assert_eq!(agreement_after(unanswered), Some(Agreement::Unconfirmed));
+    assert_eq!(agreement_after(partly_answered), Some(Agreement::Unconfirmed));
+}
+
+#[test]
+fn a_match_with_a_report_that_was_dropped_is_not_agreed() {
+    let mut table = all_but_the_last_report(2);
+    table.run_through(20_000);
+    // The seat's allowance is one late report for each turn, and a window more.
+    table.disk_answers = false;
+    for turn in 0..19_000 {
+        [TRUE, WRONG].into_iter().for_each(|hash| table.report(1, turn, hash));
+    }
+    table.run(200);
+    table.disk_answers = true;
+    table.run(200);
+    (0..2).for_each(|seat| table.finish_with(seat, b"draw"));
+    table.run(40);
+    assert_eq!(table.room.result().agreement, Some(Agreement::Unconfirmed));
 }
 
 fn minorities(table: &Table) -> Vec<ironfield_protocol::SeatSet> {

@@ -1,13 +1,13 @@
 //! Random matches, in which two seats do as they please and change hands. The ruling must blame nobody else.
 
 use crate::seating::{assignment, come};
-use crate::table::{TRUE, Table, spec};
+use crate::table::{TRUE, Table, claim, seats, spec};
 use fastrand::Rng;
-use ironfield_client::{Game, adjudicate_regardless};
+use ironfield_client::{AdjudicationError, Game, Ruling, adjudicate, adjudicate_regardless};
 use ironfield_core_room::Order;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::registration::Policy;
-use ironfield_protocol::replay::{Header, Replay};
+use ironfield_protocol::replay::{Codec, Header, Replay};
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::{MatchSpec, PassGeneration, Seat, SeatSet, StateHash, TurnNumber};
 use std::collections::BTreeMap;
@@ -137,16 +137,20 @@ impl Story {
     }
 }
 
+/// The match's replay, as read from its file.
+fn replay_of(table: &Table) -> Replay {
+    let mut replay = Replay::new(Header { spec: table.room.spec().clone(), ..Header::default() });
+    table.turns.iter().for_each(|turn| replay.push(turn).unwrap());
+    replay.set_result(Some(table.room.result()));
+    replay.set_remarks(table.room.status().remarks);
+    Replay::read(&replay.write(Codec::Plain), usize::MAX).unwrap()
+}
+
 #[test]
 fn no_player_forfeits_who_plays_on_or_still_has_time_to_come() {
     for seed in 0..1000 {
         let Story { table, expected, .. } = Story::play(seed);
-        let mut replay =
-            Replay::new(Header { spec: table.room.spec().clone(), ..Header::default() });
-        table.turns.iter().for_each(|turn| replay.push(turn).unwrap());
-        replay.set_result(Some(table.room.result()));
-        replay.set_remarks(table.room.status().remarks);
-        let ruling = adjudicate_regardless(&replay, |_: &Stalemate| None).unwrap();
+        let ruling = adjudicate_regardless(&replay_of(&table), |_: &Stalemate| None).unwrap();
         assert!(!ruling.forfeits.contains(HONEST), "seed {seed}: {:?}", table.events());
         let last = ruling
             .forfeits
@@ -165,4 +169,56 @@ fn no_player_forfeits_who_plays_on_or_still_has_time_to_come() {
             );
         }
     }
+}
+
+/// Seats 0 and 1 vouch for a snapshot in each of these turns. All are true but the `first`. Seat 2 vouches for none, and
+/// gives a false outcome.
+fn after_snapshots(turns: impl Iterator<Item = TurnNumber>, first: (u64, &[u8])) -> Table {
+    let mut table = Table::playing(MatchSpec { snapshot_every_turns: 2, ..spec(3) });
+    table.reporting = seats(&[0, 1]);
+    for (at, turn) in turns.enumerate() {
+        table.run_through(turn);
+        let (hash, state) = if at == 0 { first } else { (TRUE, &[][..]) };
+        (0..2).for_each(|seat| table.act(seat, Action::Vouch(claim(turn, hash, state))));
+    }
+    table.say_outcome(2, b"lost");
+    table.sequencer.request_end();
+    table.run(1);
+    (0..2).for_each(|seat| table.report(seat, table.room.turns() - 1, TRUE));
+    table.run(30);
+    table.fail_over();
+    table
+}
+
+fn ruling_on(table: &Table) -> Result<Ruling, AdjudicationError> {
+    adjudicate(&replay_of(table), |_: &Stalemate| None)
+}
+
+#[test]
+fn a_forgerys_victim_is_not_blamed_however_many_other_snapshots_it_has_missed() {
+    for (count, forgery) in [(600, (666, &b""[..])), (600, (TRUE, b"forged")), (17_500, (666, b""))]
+    {
+        let table = after_snapshots((1..=count).map(|it| 2 * it), forgery);
+        let forged = AdjudicationError::UnlistedForgery { from: 2, vouchers: seats(&[0, 1]) };
+        assert_eq!(ruling_on(&table), Err(forged));
+    }
+}
+
+#[test]
+fn a_lone_cheat_gains_nothing_by_missing_more_snapshots_than_are_listed() {
+    for count in [600, 17_500] {
+        let table = after_snapshots((1..=count).map(|it| 2 * it), (TRUE, b""));
+        assert_eq!(table.room.status().remarks.unlisted.unwrap().runs.len(), 1);
+        let ruling = ruling_on(&table).unwrap();
+        assert_eq!((ruling.dishonest, ruling.honest), (seats(&[2]), seats(&[0, 1])));
+    }
+}
+
+/// Each two of these snapshots take a run of their own.
+#[test]
+fn a_match_has_no_more_snapshots_than_a_referee_can_check() {
+    let table = after_snapshots((1..18_000).flat_map(|it| [6 * it, 6 * it + 2]), (TRUE, b""));
+    let last = *table.when(|it| *it == Event::SnapshotDue).last().unwrap();
+    assert!((6 * 16_384..6 * 17_000).contains(&last), "{last}");
+    assert_eq!(ruling_on(&table).unwrap().dishonest, seats(&[2]));
 }

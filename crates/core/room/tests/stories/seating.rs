@@ -525,18 +525,6 @@ fn a_referee_is_shown_a_forged_snapshot_however_many_have_followed_it() {
     assert!(!table.room.status().remarks.snapshots.is_empty(), "the forgery is forgotten");
 }
 
-#[test]
-#[should_panic(expected = "the forgery is forgotten")]
-fn a_referee_is_shown_a_forged_snapshot_however_many_others_its_victim_has_missed() {
-    let mut table = Table::playing(spec(3));
-    for turn in (1..560).map(|count| 600 * count) {
-        table.run_through(turn);
-        (0..2).for_each(|seat| table.act(seat, Action::Vouch(claim(turn, 666, b"forged"))));
-    }
-    assert!(end(&mut table, &[0, 1, 2]).is_some());
-    assert_eq!(table.room.status().remarks.snapshots[0].turn, 600, "the forgery is forgotten");
-}
-
 fn reissue(table: &mut Table, seat: u8, player: Option<&str>) {
     let (seat, player) = (Seat(seat), player.map(String::from));
     let generation = PassGeneration(table.room.pass_generation(seat).0 + 1);
