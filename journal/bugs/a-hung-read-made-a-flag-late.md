@@ -14,7 +14,7 @@ Only a scan that had failed was given to the followers. All of a host's scans sh
 
 The host times each single read of a scan. Once one has taken 100 ms, it gives all its waiting scans to the followers, and each new one too, until the read returns. Its own go on, and the first result counts.
 
-A player can make [a whole scan slow](a-slow-scan-makes-a-flag-late.md), but each read stays small. A busy machine can still make one look hung, so this holds no turn back, and moves no leadership.
+A player can make [a whole scan slow](a-slow-scan-makes-a-flag-late.md), but each read stays small. A busy machine can still make one look hung, so this moves no leadership, and holds turns back [only if no follower answers in time](a-slow-scan-makes-a-flag-late.md).
 
 ## Test
 

@@ -115,6 +115,9 @@ pub(crate) enum ReportEntry {
     FlaggedWide { turn: TurnNumber, suspects: SeatSet },
 }
 
+/// The first byte of a [`ReportEntry::Report`].
+const REPORT_TAG: u8 = 0;
+
 impl ReportEntry {
     pub fn flagged(turn: TurnNumber, suspects: SeatSet) -> ReportEntry {
         match suspects.bits() {
@@ -138,18 +141,34 @@ impl ReportEntry {
 }
 
 /// The entries that were written to `bytes` one after another. It ends after the first error.
-pub(crate) fn report_entries(
+pub(crate) fn report_entries(bytes: &[u8]) -> impl Iterator<Item = Result<ReportEntry, Malformed>> {
+    report_entries_about(bytes, |_| true)
+}
+
+/// The same, but only those about a turn that `is_wanted`. It passes over another report without decoding it all.
+pub(crate) fn report_entries_about(
     mut bytes: &[u8],
+    is_wanted: impl Fn(TurnNumber) -> bool,
 ) -> impl Iterator<Item = Result<ReportEntry, Malformed>> {
     std::iter::from_fn(move || {
-        if bytes.is_empty() {
-            return None;
+        while !bytes.is_empty() {
+            if let [REPORT_TAG, rest @ ..] = bytes
+                && let mut rest = rest
+                && frame::take_value(&mut rest).is_ok_and(|turn| !is_wanted(turn))
+                && let Some(rest) = rest.get(size_of::<Seat>() + size_of::<StateHash>()..)
+            {
+                bytes = rest;
+                continue;
+            }
+            match Format::REHEARSAL.scope(|| frame::take_value::<ReportEntry>(&mut bytes)) {
+                Ok(entry) if !is_wanted(entry.turn()) => {}
+                entry => {
+                    bytes = if entry.is_ok() { bytes } else { &[] };
+                    return Some(entry);
+                }
+            }
         }
-        let entry = Format::REHEARSAL.scope(|| frame::take_value(&mut bytes));
-        if entry.is_err() {
-            bytes = &[];
-        }
-        Some(entry)
+        None
     })
 }
 

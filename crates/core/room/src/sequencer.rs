@@ -567,6 +567,11 @@ impl Sequencer {
         self.detector.scans.failed(now)
     }
 
+    /// Notes whether the scan under way is behind a read that hangs. If no follower answers it either, turns wait.
+    pub fn scan_stalled(&mut self, is_stalled: bool) {
+        self.detector.scans.stalled(is_stalled);
+    }
+
     /// Returns the next piece of work for the host. Call it until it returns `None`, after every
     /// call to another method. Only an input needs no poll after it.
     pub fn poll(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {

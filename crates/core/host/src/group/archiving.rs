@@ -54,7 +54,7 @@ impl Hosted {
 impl Turns<'_> {
     /// Where all of the match's turns are, for making its replay.
     pub fn recording(self, status: MatchStatus) -> Box<Recording> {
-        let ((segments, _), mut tail) = (self.history.blocks_from(0), Vec::new());
+        let (segments, mut tail) = (self.history.cold_segments().collect(), Vec::new());
         self.in_memory_from(0).for_each(|turn| frame::put_bytes(&mut tail, turn));
         Box::new(Recording { status, segments, tail: tail.into() })
     }

@@ -5,7 +5,8 @@ use crate::group::tail::Tail;
 use crate::ids::SegmentNumber;
 use crate::interface::Block;
 use bytes::Bytes;
-use ironfield_protocol::format::OptionalSince;
+use ironfield_core_room::{ReportIndex, ReportScan};
+use ironfield_protocol::format::{Format, OptionalSince, Since};
 use ironfield_protocol::{Link, MatchId, TurnNumber, frame};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,9 @@ pub struct History {
     /// The links of the last turns before `open_first`. A deposed leader may have compacted unsaved turns.
     #[serde(default, with = "OptionalSince::<2>")]
     compacted_links: Vec<Link>,
+    /// Which turns the reports in those blocks are about.
+    #[serde(default, with = "Since::<4>")]
+    report_index: ReportIndex,
     /// The blocks of the last few entries of `compacted`. They stay in memory so that resuming
     /// players never wait for the disk.
     #[serde(skip)]
@@ -76,6 +80,7 @@ impl History {
         room: MatchId,
         turns: Bytes,
         reports: Bytes,
+        format: Format,
     ) -> Option<Block> {
         if turns.is_empty() && reports.is_empty() {
             return None;
@@ -83,6 +88,9 @@ impl History {
         let count = std::mem::take(&mut self.open_count);
         let skipped = (count as usize).saturating_sub(LINKS_KEPT);
         self.compacted_links = self.links_with(frame::each(&turns).flatten().skip(skipped));
+        if format >= Format(4) {
+            self.report_index.add(self.compacted.len() as u32, self.open_first, &reports);
+        }
         let block = Block { room, first: self.open_first, count, turns, reports };
         self.compacted.push((number, self.open_first));
         self.open_first += count;
@@ -99,6 +107,11 @@ impl History {
     /// The segments that have a block of this room, oldest first.
     pub fn segments(&self) -> impl Iterator<Item = SegmentNumber> + '_ {
         self.compacted.iter().map(|compacted| compacted.0)
+    }
+
+    /// Those whose block is only on disk.
+    pub fn cold_segments(&self) -> impl Iterator<Item = SegmentNumber> + '_ {
+        self.segments().take(self.cold_blocks())
     }
 
     fn cold_blocks(&self) -> usize {
@@ -120,12 +133,21 @@ impl History {
         (block < self.cold_blocks()).then(|| self.compacted[block].0)
     }
 
-    /// Every compacted block from the one with this turn on. First come the numbers of the segments
-    /// that are only on disk, then the blocks that are still in memory.
-    pub fn blocks_from(&self, turn: TurnNumber) -> (Vec<SegmentNumber>, &[Block]) {
-        let (first, cold) = (self.block_of(turn), self.cold_blocks());
-        let segments = self.segments().take(cold).skip(first).collect();
-        (segments, &self.recent[first.saturating_sub(cold)..])
+    /// The compacted blocks that `scan` must read. First come the numbers of the segments that are only
+    /// on disk, then the reports of the blocks that are still in memory.
+    pub fn blocks_for(&self, scan: &ReportScan) -> (Vec<SegmentNumber>, Vec<Bytes>) {
+        let (mut segments, mut warm) = (Vec::new(), Vec::new());
+        for at in self.block_of(scan.first_turn())..self.compacted.len() {
+            let (number, first) = self.compacted[at];
+            let end = self.compacted.get(at + 1).map_or(self.open_first, |next| next.1);
+            if self.report_index.is_needed(scan, at as u32, first..end) {
+                match at.checked_sub(self.cold_blocks()) {
+                    Some(at) => warm.push(self.recent[at].reports.clone()),
+                    None => segments.push(number),
+                }
+            }
+        }
+        (segments, warm)
     }
 }
 
@@ -235,7 +257,13 @@ mod tests {
             let tail = std::mem::take(&mut self.tail);
             let sorted = sort_out(&tail, self.histories.iter().map(Some));
             for (history, turns) in self.histories.iter_mut().zip(sorted) {
-                history.compact(number(count), MatchId::default(), turns, reports.into());
+                history.compact(
+                    number(count),
+                    MatchId::default(),
+                    turns,
+                    reports.into(),
+                    Format::NEWEST,
+                );
             }
         }
 

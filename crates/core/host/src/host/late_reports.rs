@@ -73,11 +73,17 @@ impl Host {
         }
     }
 
-    /// A stall counts as no failure, and so holds no turn back: a busy machine can look the same.
+    /// A busy machine can look stalled too. So a stall is no failure, and holds turns back only
+    /// while it lasts, once a flag would be late and no follower has answered.
     pub(super) fn on_scans_stalled(&mut self, are_stalled: bool) {
-        let were_stalled = std::mem::replace(&mut self.cx.pending.are_scans_stalled, are_stalled);
-        if are_stalled && !were_stalled {
-            for (term, job) in Vec::from_iter(self.cx.pending.own_scans()) {
+        if std::mem::replace(&mut self.cx.pending.are_scans_stalled, are_stalled) == are_stalled {
+            return;
+        }
+        for (term, job) in Vec::from_iter(self.cx.pending.own_scans()) {
+            self.tell_sequencer(job.room, Some(term), |sequencer, _| {
+                sequencer.scan_stalled(are_stalled)
+            });
+            if are_stalled {
                 self.delegate_scan(term, job);
             }
         }

@@ -86,7 +86,10 @@ impl Leading<'_> {
                         self.cx.out.edge(feed.edge, &notice);
                     }
                 }
-                RoomEffect::ScanReports(request) => self.scan_reports(hosted, request),
+                RoomEffect::ScanReports(request) => {
+                    sequencer.scan_stalled(self.cx.pending.are_scans_stalled);
+                    self.scan_reports(hosted, request);
+                }
             }
         }
     }
@@ -101,8 +104,7 @@ impl Leading<'_> {
         if !can_begin && !pending.are_scans_stalled {
             return;
         }
-        let (segments, warm) = hosted.history.blocks_from(request.first_turn());
-        let warm = warm.iter().map(|block| block.reports.clone()).collect();
+        let (segments, warm) = hosted.history.blocks_for(&request);
         let is_lost =
             |&number: &_| self.cx.segments.is_lost(SegmentId { group: room.group(), number });
         let lost = segments.iter().copied().filter(is_lost).collect();

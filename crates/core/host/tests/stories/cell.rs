@@ -94,6 +94,8 @@ pub struct Cell {
     unwritten: Vec<(NodeId, Job)>,
     /// These hosts' scans of old reports take longer than any story.
     pub slow_scans: BTreeSet<NodeId>,
+    /// How many segments the scans have read.
+    pub segments_scanned: usize,
     /// These hosts' scans meet a shortage of descriptors.
     pub short_scans: BTreeSet<NodeId>,
     /// While this is set, no host can store a peer's copy of a damaged segment.
@@ -718,6 +720,7 @@ impl Cell {
             Job::ScanReports { token, job } => {
                 let room = job.room;
                 let read = |number| {
+                    self.segments_scanned += 1;
                     let id = SegmentId { group: room.group(), number };
                     let is_sound = unreadable.get(&id).is_none_or(|&parts| parts == 0);
                     let mut blocks = segments.get(&id).filter(|_| is_sound)?.iter();

@@ -90,3 +90,37 @@ fn a_scan_that_is_merely_slow_holds_no_turn_back() {
     cell.run_ms(8000);
     assert!(cell.longest_gap_since(reported_at) < Duration::from_millis(150));
 }
+
+#[test]
+fn a_match_waits_for_its_flag_while_a_read_hangs_on_every_replica() {
+    let (mut cell, reported_at) =
+        reported_late(8, |cell| cell.slow_scans.extend((1..=3).map(NodeId)));
+    cell.run_ms(200);
+    cell.give(LEADER, Input::ScansStalled(true));
+    cell.run_ms(9000);
+    assert!((29..35).contains(&(cell.turns.len() - reported_at)), "no time is left for the flag");
+    cell.give(LEADER, Input::ScansStalled(false));
+    cell.run_ms(1000);
+    assert!(cell.turns.len() - reported_at > 35, "a scan that is only slow holds turns back");
+}
+
+#[test]
+fn a_scan_reads_no_more_segments_in_an_old_match_than_in_a_young_one() {
+    let [young, old] = [5, 10].map(|minutes| {
+        let mut cell = Cell::new(3);
+        cell.play();
+        // The first hash is far from its turn's own segment, among other late ones.
+        for minute in 0..minutes {
+            cell.run_ms(60_000);
+            report(&mut cell, 0, if minute == 3 { 5 } else { 2000 + minute }, 7);
+        }
+        cell.run_ms(60_000);
+        cell.segments_scanned = 0;
+        report(&mut cell, 1, 5, 8);
+        let reported_at = cell.turns.len();
+        cell.run_ms(4000);
+        assert_flagged_in_time(&cell, reported_at);
+        cell.segments_scanned
+    });
+    assert!(young > 0 && old == young, "{young} segments, and then {old}");
+}

@@ -453,6 +453,7 @@ impl DivergenceDetector {
         if self.scans.is_idle() && self.uncompared.first().is_none() {
             return None;
         }
+        self.scans.note_waiting(now, self.uncompared.first().is_some());
         if let Some(expired) = self.scans.expire(now) {
             expired.uncompared.iter().for_each(|span| self.uncompared.insert(span));
             self.prune(self.pruned_at.max(room.turns()));
@@ -517,6 +518,7 @@ impl DivergenceDetector {
                 self.uncompared.insert(span);
             }
         }
+        self.scans.note_waiting(now, self.uncompared.first().is_some());
         self.prune(turns);
     }
 

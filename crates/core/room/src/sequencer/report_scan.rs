@@ -1,7 +1,7 @@
 //! Compares late hash reports with the reports that have left the leader's memory.
 //!
-//! A scan reads every report that was compacted since the turns in question. The work therefore
-//! grows with the match's age, and any seat can cause it. So a scan is a pure function of a request
+//! A scan reads the compacted blocks that the `report_index` has for the turns in question. That takes
+//! the disk, and any seat can cause it. So a scan is a pure function of a request
 //! and the compacted reports, which the host runs away from the thread that closes turns. The size
 //! of its result does not depend on the match's age. Every replica has the same compacted reports,
 //! so a request and its result may also be sent between hosts.
@@ -40,6 +40,10 @@ impl Spans {
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = Turns> {
         self.0.iter().map(|span| Spans::span_of(span * SPAN_TURNS))
+    }
+
+    fn has_any(&self, turns: Turns) -> bool {
+        self.0.range(turns.start() / SPAN_TURNS..=turns.end() / SPAN_TURNS).next().is_some()
     }
 
     /// For each span up to the last, whether it is one of these or next to one.
@@ -87,15 +91,32 @@ pub struct ScanResult {
 }
 
 impl ReportScan {
+    /// A scan of the span that has `turn`.
+    #[cfg(test)]
+    pub(crate) fn about(turn: TurnNumber, hash_every: TurnNumber) -> ReportScan {
+        let (read_ahead, uncompacted, new_games) = Default::default();
+        let uncompared = Spans([turn / SPAN_TURNS].into());
+        ReportScan { serial: 0, hash_every, uncompared, read_ahead, uncompacted, new_games }
+    }
+
     /// The oldest turn that the scan needs. A segment that ends before this turn need not be read.
     pub fn first_turn(&self) -> TurnNumber {
         let compared = self.uncompared.first().map(|turn| turn.saturating_sub(self.hash_every));
         self.read_ahead.iter().map(|(_, turns)| *turns.start()).chain(compared).min().unwrap_or(0)
     }
 
+    /// Whether the scan needs the reports about any of these turns.
+    pub(crate) fn reads_any(&self, turns: Turns) -> bool {
+        // A flag can be owed for the hash interval after a report, and depends on the interval before it.
+        let (first, last) = turns.into_inner();
+        let near = first.saturating_sub(self.hash_every)..=last.saturating_add(self.hash_every);
+        self.uncompared.has_any(near)
+            || self.read_ahead.iter().any(|(_, it)| *it.start() <= last && first <= *it.end())
+    }
+
     /// Runs the scan. `compacted` is what [`Room::take_reports`](crate::Room::take_reports) has
-    /// returned, in order. It must begin with the compaction that took [`Self::first_turn`], and
-    /// reach at least to the time of this request.
+    /// returned, in order. It must have each compaction that the [`ReportIndex`](crate::ReportIndex) says
+    /// is needed, from the one that took [`Self::first_turn`] to the time of this request.
     pub fn run(
         &self,
         compacted: impl IntoIterator<Item = impl AsRef<[u8]>>,
@@ -124,17 +145,14 @@ impl ReportScan {
         &self,
         compacted: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<ReportsByTurn, Malformed> {
-        let (near, mut reports) = (self.uncompared.with_neighbours(), ReportsByTurn::new());
-        let mut ahead = Spans::default();
-        self.read_ahead.iter().for_each(|(_, turns)| ahead.insert(turns.clone()));
+        let mut wanted = self.uncompared.clone();
+        self.read_ahead.iter().for_each(|(_, turns)| wanted.insert(turns.clone()));
+        let (near, mut reports) = (wanted.with_neighbours(), ReportsByTurn::new());
+        let is_wanted = |turn| near.get((turn / SPAN_TURNS) as usize) == Some(&true);
         let mut read = |entries: &[u8]| {
-            for entry in record::report_entries(entries) {
+            for entry in record::report_entries_about(entries, is_wanted) {
                 let entry = entry?;
-                let turn = entry.turn();
-                let span = turn / SPAN_TURNS;
-                if near.get(span as usize) == Some(&true) || ahead.0.contains(&span) {
-                    reports.entry(turn).or_default().add(entry);
-                }
+                reports.entry(entry.turn()).or_default().add(entry);
             }
             Ok(())
         };

@@ -19,6 +19,9 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 /// A scan that has failed this often, two turns apart, was not rescued by a follower either.
 const FAILURES_BEFORE_HOLDING: u32 = 4;
 
+/// While a read hangs, turns are held back once a report has waited this many for its scan. That leaves time for its flag.
+const HUNG_TURNS_MAX: u32 = 30;
+
 /// The longest that turns are held back for a scan. By then its segments are repaired or lost.
 const HOLD_MAX: Duration = Duration::from_secs(10);
 
@@ -30,6 +33,11 @@ pub(super) struct ScanSchedule {
     next_due: Time,
     /// When turns were first held back, since the last scan that succeeded.
     held_since: Option<Time>,
+    /// Since when some report has waited for the next scan, and for the one under way.
+    next_awaited: Option<Time>,
+    awaited: Time,
+    /// Whether the scan under way is behind a read that hangs.
+    is_stalled: bool,
 }
 
 #[derive(Debug)]
@@ -51,6 +59,9 @@ impl ScanSchedule {
             spacing: period * SPACING_TURNS,
             next_due: Time::ZERO,
             held_since: None,
+            next_awaited: None,
+            awaited: Time::ZERO,
+            is_stalled: false,
         }
     }
 
@@ -58,6 +69,11 @@ impl ScanSchedule {
     /// result may lack the newest reports.
     pub fn is_idle(&self) -> bool {
         matches!(self.state, ScanState::Idle)
+    }
+
+    /// Notes whether any report waits for a scan that has yet to begin.
+    pub fn note_waiting(&mut self, now: Time, is_waiting: bool) {
+        self.next_awaited = is_waiting.then(|| self.next_awaited.unwrap_or(now));
     }
 
     /// Whether a new scan may begin now.
@@ -73,6 +89,7 @@ impl ScanSchedule {
     pub fn begin(&mut self, now: Time, request: ReportScan) {
         // A scan that begins early must not put the next one off by more than the spacing.
         self.next_due = self.next_due.clamp(now, now + BURST * self.spacing) + self.spacing;
+        self.awaited = self.next_awaited.take().unwrap_or(now);
         let (request, until) = (Arc::new(request), now + TIMEOUT);
         self.state = ScanState::Asked { request, again: now, until, failures: 0 };
     }
@@ -114,10 +131,17 @@ impl ScanSchedule {
         *failures
     }
 
-    /// Whether the match must wait for a repair. A flag's deadline is counted in turns, so waiting
+    /// Notes whether the scan under way, if there is one, is behind a read that hangs.
+    pub fn stalled(&mut self, is_stalled: bool) {
+        self.is_stalled = is_stalled && !self.is_idle();
+    }
+
+    /// Whether the match must wait for a repair, or for a read that hangs. A flag's deadline is counted in turns, so waiting
     /// keeps P17 (divergence flagged) when no replica can read the old reports just now.
     pub fn holds_turns_back(&self, now: Time) -> bool {
-        self.held_since.is_some_and(|since| now - since < HOLD_MAX)
+        let overdue =
+            self.is_stalled.then(|| self.awaited + self.spacing / SPACING_TURNS * HUNG_TURNS_MAX);
+        self.held_since.or(overdue).is_some_and(|since| since <= now && now - since < HOLD_MAX)
     }
 
     /// Gives up on a request whose answer is overdue, and returns it.
@@ -135,7 +159,7 @@ impl ScanSchedule {
     fn end_if(&mut self, is_over: impl Fn(&ReportScan, Time) -> bool) -> Option<Arc<ReportScan>> {
         let ScanState::Asked { request, until, .. } = &self.state else { return None };
         let request = is_over(request, *until).then(|| request.clone())?;
-        self.state = ScanState::Idle;
+        (self.state, self.is_stalled) = (ScanState::Idle, false);
         Some(request)
     }
 }

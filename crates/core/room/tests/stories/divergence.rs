@@ -192,16 +192,20 @@ fn turns_wait_for_a_scan_that_keeps_failing_but_not_for_ever() {
     }
 }
 
-/// A known bug: see `journal/bugs/a-slow-scan-makes-a-flag-late.md`.
 #[test]
-#[should_panic(expected = "the flag is overdue")]
 fn turns_wait_for_a_scan_that_neither_ends_nor_fails() {
     let mut table = all_but_the_last_report(2);
     table.run_through(1000);
     table.disk_answers = false;
     table.report(1, 10, WRONG);
-    table.run(80);
+    table.run(2);
+    table.sequencer.scan_stalled(true);
+    table.run(78);
     assert!(table.room.turns() <= 1041, "the flag is overdue");
+    let request = table.unanswered.take().unwrap();
+    table.answer(&request);
+    table.run(2);
+    assert!(matches!(table.flags()[..], [(..=1041, _)]), "{:?}", table.flags());
 }
 
 #[test]
