@@ -79,7 +79,9 @@ class Client:
     def run_connection(self):
         # Loaded goes in the same write, so that a Withdrawn comes before the last turn. The largest turn is any snapshot's.
         if self.game:
-            self.send(wire.hello(self.ticket, 0, self.next) + self.loaded)
+            # After a power cut, the link shows the servers whether they have the same last turn.
+            link = wire.last_link(self.link) if self.seat is not None and self.next else b""
+            self.send(wire.hello(self.ticket, 0, self.next) + self.loaded + link)
         else:
             self.send(wire.hello(self.ticket, 1, self.before) + wire.loaded(2**32 - 1))
         stream = b""

@@ -211,6 +211,11 @@ def loaded(turn):
     return frame(8, varint(turn))
 
 
+def last_link(link_):
+    """Builds the aside `Link`, which travels as an `Upload` of the largest turn."""
+    return upload(2**32 - 1, 0, 0, varint(2) + link_)
+
+
 def want_pause(pause):
     return frame(1, 6, int(pause))
 

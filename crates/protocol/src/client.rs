@@ -2,7 +2,7 @@
 
 mod aside;
 
-pub use aside::Aside;
+pub use aside::{Aside, NO_DATE};
 
 use crate::{Digest, EdgeAddress, InputSeq, Link, MatchSpec, NodeId, Seat, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};

@@ -283,8 +283,8 @@ pub enum ToEdge<'a> {
         feed: FeedId,
         before: TurnNumber,
         snapshot: Option<StoredSnapshot>,
-        /// Whether the match names its players. Its snapshots then go only to clients that can be told
-        /// of a withdrawal.
+        /// It is always set. An edge of format 3 then sends the snapshot only to clients that can be told of a
+        /// withdrawal, as later edges do in any case.
         #[serde(default, with = "OptionalSince::<2>")]
         is_ranked: bool,
     },

@@ -17,6 +17,9 @@ import type { SeatStats } from "./smoothness.js";
 import { periodMs, type MatchSpec } from "./spec.js";
 import { Viewer } from "./viewer.js";
 
+/** The date of a decision that answers no turn, as when a player leaves while the game is loading. */
+const NO_DATE = 2 ** 32 - 1;
+
 /** Everything that a client needs in order to join. The matchmaker gets it from the HTTP API. */
 export interface Pass {
   /** The match's id, in hexadecimal. */
@@ -282,7 +285,7 @@ export class Client {
     if (hasNoSay || (outbox.isLeaving && !outbox.hasOutcome)) throw new SendError("over");
     // The outcome may come from a world that has been given up, or with none from another client.
     const played = Math.max(this.playedTurns, this.session.playedBefore);
-    outbox.setIntent({ kind: "outcome", outcome: Uint8Array.from(outcome) }, played || null);
+    outbox.setIntent({ kind: "outcome", outcome: Uint8Array.from(outcome) }, played || NO_DATE);
     this.finish();
   }
 
@@ -295,7 +298,7 @@ export class Client {
     this.playback.stopPacing();
     session.outbox.setIntent({ kind: "want_departure" });
     // A game that is catching up is not answering the turns that it plays.
-    session.outbox.setIntent({ kind: "leave" }, session.caughtUp ? this.playedTurns : null);
+    session.outbox.setIntent({ kind: "leave" }, session.caughtUp ? this.playedTurns : NO_DATE);
     session.completeIfLeft();
     session.flush();
   }

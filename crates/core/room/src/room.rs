@@ -104,11 +104,6 @@ impl Room {
         self.state.officials.removed = registration.removed;
     }
 
-    /// Whether the match names its players.
-    pub fn is_ranked(&self) -> bool {
-        !self.state.results.players.is_empty()
-    }
-
     /// Whether the match has, or is about to have, a turn with an announcement.
     pub fn has_announcements(&self) -> bool {
         !self.state.seating.open.is_empty() || !self.state.announcements.is_empty()

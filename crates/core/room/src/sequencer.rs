@@ -52,9 +52,6 @@ use std::sync::Arc;
 use suspension::Suspension;
 use uploads::Uploads;
 
-/// A turn holds flags for withdrawn snapshots that show this many seats in all, or else one flag.
-const WITHDRAWAL_FLAG_SEATS_MAX: usize = 64;
-
 /// When to ask a player for the bytes of a snapshot that has won its vote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -409,7 +406,7 @@ impl Sequencer {
         }
         if has_turn {
             self.detector.flag(&mut self.record);
-            self.flag_withdrawn_snapshots();
+
             let has_diverged = self.review_flags(now);
             self.announce_snapshot(has_diverged);
         }
@@ -463,22 +460,6 @@ impl Sequencer {
         }
         if self.record.state.phase == Phase::Ending {
             self.record.league_note(LeagueNote::Ended { unix_s });
-        }
-    }
-
-    fn flag_withdrawn_snapshots(&mut self) {
-        let is_ranked = !self.record.state.results.players.is_empty();
-        let owed = self.record.state.snapshot_votes.withdrawals.owed_flags(is_ranked);
-        let most = (WITHDRAWAL_FLAG_SEATS_MAX / self.spec.seats_provided_for()).max(1);
-        for mut flag in Vec::from_iter(owed.take(most)) {
-            // It leaves out the backers whose passes are revoked, which must make no majority of a few liars.
-            let shown: SeatSet = flag.hashes.iter().map(|&(seat, _)| seat).collect();
-            let state = &self.record.state;
-            let in_play = state.playing.iter().filter(|&seat| !state.came_after(seat, flag.turn));
-            if 2 * (shown - flag.minority).len() <= (shown | in_play.collect()).len() {
-                flag.minority = SeatSet::EMPTY;
-            }
-            self.record.event(Event::Diverged(flag));
         }
     }
 

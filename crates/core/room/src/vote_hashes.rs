@@ -1,7 +1,6 @@
 //! The hashes that the seats have given for the turn of a snapshot.
 
-use ironfield_protocol::turn::Divergence;
-use ironfield_protocol::{Seat, SeatSet, StateHash, TurnNumber};
+use ironfield_protocol::{Seat, SeatSet, StateHash};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,44 +27,6 @@ impl VoteHashes {
 
     pub fn holders(&self, hash: StateHash) -> SeatSet {
         holders(&self.firsts, hash)
-    }
-
-    /// Whether [`VoteHashes::flag`] would leave out a revoked backer, and show no seat's second hash.
-    pub fn omits_a_backer(&self, hash: StateHash, barred: SeatSet) -> bool {
-        self.second.is_none() && !(self.holders(hash) & barred).is_empty()
-    }
-
-    /// The flag that shows the clients of a withdrawn snapshot, which had `hash`, what the seats have
-    /// said of its turn. There is none if no hashes differ, or if the last one `showed` as many.
-    pub fn flag(
-        &self,
-        turn: TurnNumber,
-        hash: StateHash,
-        barred: SeatSet,
-        showed: usize,
-    ) -> Option<Divergence> {
-        if self.firsts.len() == 1 && self.second.is_none() {
-            return None;
-        }
-        // Revoked backers must not make a majority for the snapshot, so the flag leaves them out. If
-        // no other seat has that hash, one of them stays to show the difference.
-        let for_it = self.holders(hash);
-        let unsteady: SeatSet = self.second.iter().map(|&(seat, _)| seat).collect();
-        let revoked = (for_it & barred) - unsteady;
-        let omitted = revoked.iter().skip(usize::from(revoked == for_it)).collect();
-        let reporters = self.reporters() - omitted;
-        if showed == reporters.len() + unsteady.len() {
-            return None;
-        }
-        let camps = || self.firsts.iter().map(|&(hash, seats)| (hash, seats - omitted));
-        let firsts = camps().flat_map(|(hash, seats)| seats.iter().map(move |seat| (seat, hash)));
-        let mut hashes: Vec<_> = firsts.collect();
-        hashes.sort_by_key(|&(seat, _)| seat);
-        hashes.extend(self.second);
-        let majority =
-            camps().map(|(_, seats)| seats - unsteady).find(|it| 2 * it.len() > reporters.len());
-        let minority = majority.map_or(SeatSet::EMPTY, |seats| reporters - seats);
-        Some(Divergence { turn, minority, hashes })
     }
 }
 

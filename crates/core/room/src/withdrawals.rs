@@ -224,23 +224,6 @@ impl Withdrawals {
         }
     }
 
-    /// The flags that are owed for withdrawn snapshots, newest first. They are all that tells a client
-    /// which sends no `Loaded`. A run of disagreement has only one flag otherwise, which may be older
-    /// than the snapshot, and so never reach those who loaded it.
-    ///
-    /// A ranked match serves snapshots to no such client. So it is spared the flags that leave a revoked backer
-    /// out, which sound players take for a divergence with no majority.
-    pub fn owed_flags(&self, is_ranked: bool) -> impl Iterator<Item = Divergence> {
-        let wins = if self.count == 0 { &[][..] } else { &self.old_wins };
-        wins.iter().rev().filter_map(move |win| {
-            let Standing::Withdrawn { hashes_flagged } = win.standing else { return None };
-            if is_ranked && win.hashes.omits_a_backer(win.hash, win.barred) {
-                return None;
-            }
-            win.hashes.flag(win.turn, win.hash, win.barred, hashes_flagged)
-        })
-    }
-
     pub fn flagged(&mut self, flag: &Divergence) {
         if let Some(Win { standing: Standing::Withdrawn { hashes_flagged }, .. }) =
             self.old_win(flag.turn)

@@ -12,7 +12,10 @@ use serde::{Deserialize, Serialize};
 /// The turn of an `Upload` that carries an aside.
 const ASIDE_TURN: TurnNumber = TurnNumber::MAX;
 
-/// An optional message of a player's.
+/// The date of a decision that answers no turn, as when a player leaves while the game is loading.
+pub const NO_DATE: TurnNumber = TurnNumber::MAX;
+
+/// A player's message that travels inside an `Upload`, so that an edge which does not know it ignores it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Aside<'a> {
     /// Says which of the seat's games this is: the one whose first `Welcome` had this `first_seq`. It
@@ -20,7 +23,7 @@ pub enum Aside<'a> {
     /// the seat from a game that was started since.
     Login(InputSeq),
     /// Dates the outcome or `Leave` that follows: the game had played this many turns when it decided
-    /// on that.
+    /// on that, or else this is [`NO_DATE`]. An outcome or `Leave` without it is refused.
     Played(TurnNumber),
     /// The link of the last turn that the client has. It goes in one write with a `Hello` that resumes,
     /// so that a held match can tell whether its log has the same turns.

@@ -7,7 +7,7 @@
 use crate::output::{ConnId, Output};
 use crate::trace::Trace;
 use crate::{Notice, SendError};
-use ironfield_protocol::client::{Action, Aside, ClientMessage, Refusal, SnapshotClaim};
+use ironfield_protocol::client::{Action, Aside, ClientMessage, NO_DATE, Refusal, SnapshotClaim};
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS, WINDOW_REPORTS};
 use ironfield_protocol::turn::Input;
 use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};
@@ -91,8 +91,8 @@ pub(crate) struct Outbox {
     first_after_outcome: InputSeq,
     has_sent_early_outcome: bool,
     /// How many turns the game had played when it gave its outcome, and when it chose to leave.
-    outcome_date: Option<TurnNumber>,
-    leave_date: Option<TurnNumber>,
+    outcome_date: TurnNumber,
+    leave_date: TurnNumber,
 }
 
 impl Outbox {
@@ -120,8 +120,8 @@ impl Outbox {
             outcome: Box::default(),
             first_after_outcome: 0,
             has_sent_early_outcome: false,
-            outcome_date: None,
-            leave_date: None,
+            outcome_date: NO_DATE,
+            leave_date: NO_DATE,
         }
     }
 
@@ -174,14 +174,14 @@ impl Outbox {
     }
 
     /// Keeps the game's first outcome. A game may give it again on every frame.
-    pub fn set_outcome(&mut self, outcome: &[u8], date: Option<TurnNumber>) {
+    pub fn set_outcome(&mut self, outcome: &[u8], date: TurnNumber) {
         if !std::mem::replace(&mut self.intents.has_outcome, true) {
             (self.outcome, self.first_after_outcome) = (outcome.into(), self.next_seq);
             self.outcome_date = date;
         }
     }
 
-    pub fn set_leave(&mut self, date: Option<TurnNumber>) {
+    pub fn set_leave(&mut self, date: TurnNumber) {
         if !std::mem::replace(&mut self.intents.leave, true) {
             self.leave_date = date;
         }
@@ -426,10 +426,8 @@ impl Outbox {
             self.pause_vote_from.get_or_insert(missed.end);
             out.act(now, conn, Action::WantPause(pause));
         }
-        let send_dated = |date: Option<TurnNumber>, message: ClientMessage, out: &mut Output| {
-            if let Some(turns) = date {
-                out.send_aside(now, conn, Aside::Played(turns));
-            }
+        let send_dated = |date: TurnNumber, message: ClientMessage, out: &mut Output| {
+            out.send_aside(now, conn, Aside::Played(date));
             out.send(now, conn, message);
         };
         // An outcome that waited for the inputs before it could miss the match's end.

@@ -47,8 +47,6 @@ pub enum Lookup {
 
 #[derive(Default)]
 pub struct SnapshotLookups {
-    /// Whether an answer has said that the match names its players.
-    pub is_ranked: bool,
     /// When the leader last said that a snapshot is on its way, which is progress for those who wait for one.
     pub still_finding_at: Time,
     asked: Vec<(TurnNumber, Time)>,

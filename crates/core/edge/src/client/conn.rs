@@ -1,6 +1,7 @@
 //! The state of one client connection: who is on it, and what it is to be sent next.
 
 use crate::client::advice::Advice;
+use crate::client::leaving::Disconnect;
 use crate::client::lines::Line;
 use crate::client::standby::Standby;
 use crate::client::unsaved::Unsaved;
@@ -10,7 +11,7 @@ use crate::overload::debts::Account;
 use crate::overload::meter::{Meter, Rates};
 use crate::overload::scheduler::{Class, Scheduler, Work};
 use crate::{ConnId, SocketKind};
-use ironfield_protocol::client::{Action, ServerMessage, Start};
+use ironfield_protocol::client::{Action, CloseReason, NO_DATE, ServerMessage, Start};
 use ironfield_protocol::ticket::Grant;
 use ironfield_protocol::upstream::{Epoch, FeedId, ToHost, Urgency};
 use ironfield_protocol::{InputSeq, Link, MatchId, PackedDigest, Seat, Time, TurnNumber, frame};
@@ -132,8 +133,8 @@ pub struct Player {
     pub is_outcome_early: bool,
     /// The date that it has given for its next outcome or `Leave`, and those that they came with.
     pub next_date: Option<TurnNumber>,
-    pub outcome_date: Option<TurnNumber>,
-    pub leave_date: Option<TurnNumber>,
+    pub outcome_date: TurnNumber,
+    pub leave_date: TurnNumber,
     /// Which of the seat's games it is, if it has said.
     pub login: Option<InputSeq>,
     /// The turn that its `Hello` asked for, and the link of the one before, if it gave that. A hold moves both on to
@@ -143,18 +144,26 @@ pub struct Player {
 }
 
 impl Player {
+    /// Takes the date of the outcome or `Leave` that has just come. Without one, the room could take an honest player
+    /// for a quitter. The SDKs of fd37aaa1 give none while their game is loading, when it answers no turn.
+    pub fn take_date(&mut self) -> Result<TurnNumber, Disconnect> {
+        let is_loading = self.login.is_some() && !self.unsaved.is_ready();
+        let why = "an outcome or Leave must come just after the aside Played, which dates it";
+        self.next_date.take().or(is_loading.then_some(NO_DATE)).ok_or((CloseReason::Malformed, why))
+    }
+
     /// What tells the leader of this action.
     pub fn act<'a>(&self, feed: FeedId, action: Action<'a>) -> ToHost<'a> {
         let seat = self.seat;
-        match (action, self.leave_date) {
-            (Action::Leave, Some(played)) => ToHost::DatedLeave { feed, seat, played },
+        match action {
+            Action::Leave => ToHost::DatedLeave { feed, seat, played: self.leave_date },
             _ => ToHost::Act { feed, seat, action },
         }
     }
 
     /// What tells the leader of its outcome, if it has given one.
     pub fn outcome(&self, feed: FeedId) -> Option<ToHost<'_>> {
-        let (seat, is_early, played) = (self.seat, self.is_outcome_early, self.outcome_date);
+        let (seat, is_early, played) = (self.seat, self.is_outcome_early, Some(self.outcome_date));
         Some(ToHost::Outcome { feed, seat, outcome: self.outcome.as_ref()?, is_early, played })
     }
 }

@@ -155,6 +155,9 @@ impl Edge {
                     player.upload_bytes -= body.len();
                     conn.meter.refund_bytes(body.len());
                 }
+                if matches!(action, Action::Leave) {
+                    player.leave_date = player.take_date()?;
+                }
                 match Aside::of(ClientMessage::Act(action)) {
                     Some(Aside::Played(turns)) => player.next_date = Some(turns),
                     Some(Aside::Login(login)) => self.on_login(id, login),
@@ -220,9 +223,7 @@ impl Edge {
         let feed = &self.feeds[client.feed];
         let player = client.role.player().expect("only players act");
         let seat = player.seat;
-        if matches!(action, Action::Leave) {
-            player.leave_date = player.next_date.take();
-        }
+
         let is_crowded = |route: Route| self.upstreams[&route.host].is_crowded();
         if player.unsaved.has_burst() && feed.route().is_some_and(is_crowded) {
             player.unsaved.hold();
@@ -285,7 +286,7 @@ impl Edge {
         let client = self.conns.client(id).expect("its bytes are being read");
         let (route, player) = (self.feeds[client.feed].route(), client.role.player());
         let player = player.expect("only players have an outcome");
-        let (date, is_first) = (player.next_date.take(), player.outcome.is_none());
+        let (date, is_first) = (player.take_date()?, player.outcome.is_none());
         if is_first {
             (player.outcome, player.outcome_date) = (Some(outcome.into()), date);
         }

@@ -11,7 +11,7 @@ use crate::sweep::alive_after;
 use crate::{ConnId, Edge, PassUse};
 use ironfield_protocol::broadcast::EVERY_SNAPSHOT;
 use ironfield_protocol::build::OTHER_BUILD;
-use ironfield_protocol::client::{CloseReason, SUPERSEDED, Start};
+use ironfield_protocol::client::{CloseReason, NO_DATE, SUPERSEDED, Start};
 use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::{InputSeq, MatchId, Seat, Time};
@@ -85,8 +85,8 @@ impl Edge {
                     outcome: None,
                     is_outcome_early: false,
                     next_date: None,
-                    outcome_date: None,
-                    leave_date: None,
+                    outcome_date: NO_DATE,
+                    leave_date: NO_DATE,
                     line: Default::default(),
                     login: greeting.login,
                     came_with: Cursor::Welcome(start).next_turn().map(|turn| (turn, greeting.link)),

@@ -313,7 +313,7 @@ impl Writer<'_> {
     fn snapshot_header(&mut self, before: TurnNumber, since: Time) -> Result<Cursor, Stop> {
         let FeedState::Open(route) = self.feed.state else { return Err(Stop::Waiting) };
         // Nothing would make this client give up a forged world, once the forgers have been removed.
-        if self.feed.snapshot_lookups.is_ranked && !self.client.came_with_loaded {
+        if !self.client.came_with_loaded {
             return Ok(Cursor::Turn(0));
         }
         let snapshot = match self.feed.snapshot_lookups.look_up(self.now, before, since) {

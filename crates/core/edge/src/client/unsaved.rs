@@ -182,6 +182,11 @@ impl Unsaved {
         (self.held_from, self.receipted) = (Some(0), 0);
     }
 
+    /// Whether the player has sent `Ready` on this connection.
+    pub fn is_ready(&self) -> bool {
+        self.ready
+    }
+
     pub fn is_held(&self) -> bool {
         self.held_from.is_some()
     }

@@ -199,8 +199,7 @@ impl Edge {
             ToEdge::StillFinding { before, .. } => {
                 self.feeds[key].snapshot_lookups.still_finding(now, before)
             }
-            ToEdge::Snapshot { before, snapshot, is_ranked, .. } => {
-                self.feeds[key].snapshot_lookups.is_ranked |= is_ranked;
+            ToEdge::Snapshot { before, snapshot, .. } => {
                 self.feeds[key].snapshot_lookups.answer(now, before, snapshot);
                 self.wake_waiters(now, key);
             }

@@ -31,13 +31,17 @@ fn the_next_leader_gets_the_epoch_and_all_that_no_turn_has_shown() {
     rig.save_input(0, 1);
     rig.hosts[0].silent = true;
     rig.acts(player, input(3));
-    rig.acts(player, Action::Leave);
+    rig.says_dated(player, &ClientMessage::Act(Action::Leave));
     rig.wait_ms(600);
     rig.elect(1);
     rig.wait_ms(20);
 
-    let resent = [Action::Ready, report(20), input(2), input(3), Action::Leave];
+    let resent = [Action::Ready, report(20), input(2), input(3)];
     assert_eq!(rig.hosts[1].actions(), resent);
+    let received = rig.hosts[1].received();
+    let last =
+        received.iter().rfind(|it| matches!(it, ToHost::Act { .. } | ToHost::DatedLeave { .. }));
+    assert!(matches!(last, Some(ToHost::DatedLeave { .. })));
     let first = Some(Epoch { term: 1, count: 0 });
     let has_first = |m: &ToHost| matches!(m, ToHost::Attach { epoch, .. } if *epoch == first);
     assert_eq!(rig.hosts[1].count(has_first), 1);
@@ -340,8 +344,8 @@ fn an_edge_that_was_itself_frozen_blames_nobody() {
 fn a_players_first_outcome_goes_to_every_leader_ahead_of_its_finish() {
     let mut rig = Rig::new();
     let client = rig.player(0, 0);
-    rig.says(client, &ClientMessage::Outcome(b"0 won"));
-    rig.says(client, &ClientMessage::Outcome(b"1 won"));
+    rig.says_dated(client, &ClientMessage::Outcome(b"0 won"));
+    rig.says_dated(client, &ClientMessage::Outcome(b"1 won"));
     rig.acts(client, Action::Finish);
     rig.play(30);
     rig.elect(1);
@@ -361,7 +365,7 @@ fn an_outcome_follows_the_inputs_before_it_to_a_new_leader() {
     let mut rig = Rig::new();
     let client = rig.player(0, 0);
     rig.acts(client, Action::Input { seq: 1, payload: b"input" });
-    rig.says(client, &ClientMessage::Outcome(b"0 won"));
+    rig.says_dated(client, &ClientMessage::Outcome(b"0 won"));
     rig.play(30);
     rig.elect(1);
     rig.wait_ms(20);
@@ -378,11 +382,11 @@ fn an_outcome_is_early_at_every_leader_until_the_player_has_repeated_it() {
     let mut rig = Rig::new();
     let client = rig.player(0, 0);
     rig.play(1);
-    rig.says(client, &ClientMessage::EarlyOutcome(b"0 won"));
+    rig.says_dated(client, &ClientMessage::EarlyOutcome(b"0 won"));
     rig.play(30);
     rig.elect(1);
     rig.wait_ms(20);
-    (0..2).for_each(|_| rig.says(client, &ClientMessage::Outcome(b"0 won")));
+    (0..2).for_each(|_| rig.says_dated(client, &ClientMessage::Outcome(b"0 won")));
     rig.wait_ms(20);
     let said = |host: usize| {
         Vec::from_iter(rig.hosts[host].received().into_iter().filter_map(|message| match message {

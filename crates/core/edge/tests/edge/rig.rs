@@ -125,7 +125,7 @@ pub struct Rig {
     pub carrier: SocketKind,
     /// Whether the hosts open a feed for any match, and not only for the usual one.
     pub has_every_match: bool,
-    pub is_ranked: bool,
+
     /// The clients whose sockets are full after each bulk write.
     pub fills_up: Vec<usize>,
     pub hold: u64,
@@ -158,7 +158,7 @@ impl Rig {
             log: Vec::new(),
             carrier: SocketKind::Dedicated,
             has_every_match: false,
-            is_ranked: false,
+
             fills_up: Vec::new(),
             hold: 0,
             due_in_ms: None,
@@ -223,6 +223,14 @@ impl Rig {
         self.says(client, &ClientMessage::Act(action));
     }
 
+    /// Sends an outcome or a `Leave`, after the aside that dates it.
+    pub fn says_dated(&mut self, client: usize, message: &ClientMessage) {
+        let mut bytes = Vec::new();
+        Aside::Played(0).put(&mut bytes);
+        frame::put(&mut bytes, message);
+        self.edge.receive(self.now, ConnId(client), bytes.len(), &bytes);
+    }
+
     pub fn hello(&mut self, match_id: MatchId, grant: Grant, start: Start) -> usize {
         let ticket = keys().sign(&Ticket {
             match_id,
@@ -231,7 +239,12 @@ impl Rig {
             generation: Default::default(),
         });
         let client = self.connect();
-        self.says(client, &ClientMessage::Hello { version: VERSION, ticket: &ticket, start });
+        let mut bytes = Vec::new();
+        frame::put(&mut bytes, &ClientMessage::Hello { version: VERSION, ticket: &ticket, start });
+        if matches!(start, Start::Snapshot { .. }) {
+            frame::put(&mut bytes, &ClientMessage::Loaded { turn: ANY_SNAPSHOT });
+        }
+        self.edge.receive(self.now, ConnId(client), bytes.len(), &bytes);
         client
     }
 
@@ -367,7 +380,7 @@ impl Rig {
             }
             ToHost::FindSnapshot { feed, before } => {
                 let snapshot = snapshot.filter(|(turn, _)| *turn < before).map(stored);
-                ToEdge::Snapshot { feed, before, snapshot, is_ranked: self.is_ranked }
+                ToEdge::Snapshot { feed, before, snapshot, is_ranked: true }
             }
             ToHost::Confirm { feed } => ToEdge::Confirmed { feed },
             ToHost::FetchSnapshot { feed, name, offset } => {

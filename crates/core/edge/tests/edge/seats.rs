@@ -71,6 +71,38 @@ fn dates_reach_each_new_leader_and_a_refused_leave_reaches_none() {
 }
 
 #[test]
+fn an_undated_outcome_or_leave_is_refused_unless_the_game_is_still_loading() {
+    let leave = ClientMessage::Act(Action::Leave);
+    for message in [leave, ClientMessage::Outcome(b"won"), ClientMessage::EarlyOutcome(b"won")] {
+        for (has_login, is_ready) in [(false, false), (false, true), (true, true), (true, false)] {
+            let mut rig = Rig::new();
+            let player = rig.player(0, 0);
+            rig.wait_ms(50);
+            if has_login {
+                aside(&mut rig, player, Aside::Login(1));
+            }
+            if is_ready {
+                rig.acts(player, Action::Ready);
+            }
+            rig.says(player, &message);
+            rig.wait_ms(50);
+            let passed_on = rig.hosts[0].count(|it| {
+                matches!(
+                    it,
+                    ToHost::DatedLeave { .. }
+                        | ToHost::Outcome { .. }
+                        | ToHost::Act { action: Action::Leave, .. }
+                )
+            });
+            let says_why = |it: &ServerMessage| matches!(it, ServerMessage::Bye { why: CloseReason::Malformed, detail } if detail.contains("Played"));
+            let is_refused = rig.clients[player].messages().iter().any(says_why);
+            let is_loading = has_login && !is_ready;
+            assert_eq!((is_refused, passed_on), (!is_loading, is_loading.into()), "{message:?}");
+        }
+    }
+}
+
+#[test]
 fn the_leader_is_told_since_when_a_frozen_player_has_been_silent() {
     for (drop_after_s, timeout_ms) in [(30, 16_000), (10, 10_000), (1, 8000)] {
         let mut rig = Rig::new();

@@ -99,39 +99,25 @@ fn the_last_turn_waits_for_a_snapshot_to_be_named_in_answer_to_the_welcome() {
     name_it_late(450);
 }
 
-/// A known issue. It knows no message that withdraws a snapshot, so it is safe only if it gets none.
 #[test]
-#[should_panic(expected = "it keeps a withdrawn snapshot")]
-fn a_client_that_sends_no_loaded_keeps_no_withdrawn_snapshot_of_an_unranked_match() {
-    let mut rig = watched();
-    rig.hosts[0].snapshot = Some((SNAPSHOT, vec![1; 1000]));
-    let client = rig.spectator(Start::Snapshot { before: TurnNumber::MAX });
-    rig.wait_ms(300);
-    withdraw_through(&mut rig, 0);
-    end(&mut rig);
-    rig.wait_ms(1000);
-    if !rig.clients[client].snapshot().is_empty() {
-        assert_told(&rig, client);
-    }
-}
-
-#[test]
-fn a_ranked_matchs_snapshot_goes_only_to_a_client_that_can_always_be_told_of_its_withdrawal() {
+fn a_snapshot_goes_only_to_a_client_that_can_always_be_told_of_its_withdrawal() {
     let (any, start) =
         (ClientMessage::Loaded { turn: ANY_SNAPSHOT }, Start::Snapshot { before: TurnNumber::MAX });
-    for is_ranked in [true, false] {
-        let mut rig = watched();
-        (rig.is_ranked, rig.hosts[0].snapshot) = (is_ranked, Some((SNAPSHOT, vec![1; 1000])));
-        let [silent, late] = [(); 2].map(|()| rig.spectator(start));
-        rig.says(late, &any);
-        let prompt = rig.connect();
-        hello_with(&mut rig, prompt, any, start);
-        rig.wait_ms(300);
-        assert_eq!(rig.clients[prompt].turns(), run(SNAPSHOT + 1..100));
-        for client in [silent, late].map(|it| &rig.clients[it]) {
-            assert_eq!(client.snapshot().is_empty(), is_ranked);
-            assert_eq!(client.turns(), run(if is_ranked { 0 } else { SNAPSHOT + 1 }..100));
-        }
+    let mut rig = watched();
+    rig.hosts[0].snapshot = Some((SNAPSHOT, vec![1; 1000]));
+    let [silent, late] = [1000, 1001].map(|serial| {
+        let (client, ticket) = (rig.connect(), &ticket(Grant::View { serial }));
+        rig.says(client, &ClientMessage::Hello { version: VERSION, ticket, start });
+        client
+    });
+    rig.says(late, &any);
+    let prompt = rig.connect();
+    hello_with(&mut rig, prompt, any, start);
+    rig.wait_ms(300);
+    assert_eq!(rig.clients[prompt].turns(), run(SNAPSHOT + 1..100));
+    for client in [silent, late].map(|it| &rig.clients[it]) {
+        assert!(client.snapshot().is_empty());
+        assert_eq!(client.turns(), run(0..100));
     }
 }
 

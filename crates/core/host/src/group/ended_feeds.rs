@@ -41,7 +41,7 @@ pub fn on_feed(feed: Feed, slot: Slot, message: ToHost, state: &State, cx: &mut 
             ToEdge::Attached { feed, seat, conn, epoch, first_seq }
         }
         (ToHost::FindSnapshot { feed, before }, _) => {
-            ToEdge::Snapshot { feed, before, snapshot: None, is_ranked: false }
+            ToEdge::Snapshot { feed, before, snapshot: None, is_ranked: true }
         }
         _ => return,
     };

@@ -11,7 +11,7 @@ use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{Link, MatchId, PassGeneration, Seat, Time, TurnNumber};
 use std::time::Duration;
 
-/// A link is written with its `Hello`, but may arrive in a later packet. Older clients send none.
+/// A link is written with its `Hello`, but may arrive in a later packet.
 const LINK_FOLLOWS_WITHIN: Duration = Duration::from_millis(500);
 
 impl Leader {

@@ -53,9 +53,8 @@ impl Leading<'_> {
                         self.cx.snapshots.get((room, stored.name));
                     }
                     if let Some(feed) = subscribers.named(requester) {
-                        let is_ranked = hosted.room.is_ranked();
                         let answer =
-                            ToEdge::Snapshot { feed: feed.id, before, snapshot, is_ranked };
+                            ToEdge::Snapshot { feed: feed.id, before, snapshot, is_ranked: true };
                         self.cx.out.edge(feed.edge, &answer);
                     }
                 }

@@ -826,17 +826,19 @@ fn a_new_leader_knows_that_seats_have_claimed_a_turn_in_doubt_without_a_link() {
     assert!(story.cut_off_within(35).turns <= saved);
 }
 
+/// The hosts see the same beside a deposed leader's turns, where playing on would change turns.
 #[test]
-#[should_panic(expected = "a true power cut has cost the match")]
-fn seats_that_send_no_link_play_on_after_a_power_cut_that_loses_a_disk() {
+fn a_match_is_cut_off_with_its_turns_unchanged_if_no_seat_gives_the_link_of_a_turn_in_doubt() {
     let mut story = Story::playing();
     story.cell.stop(HOSTS[2]);
     story.cell.run_ms(1000);
     story.cut_power_and_lose(HOSTS[1]);
     let next_turn = story.seen();
+    let seen = story.cell.turns.clone();
     (0..3).for_each(|seat| story.attach(seat, Some(next_turn), None));
-    story.cell.run_ms(5000);
-    assert_eq!(story.status().cut_off, None, "a true power cut has cost the match");
+    let cut_off = story.cut_off_within(5);
+    assert_eq!(cut_off.reason, CutOffReason::Unconfirmed);
+    assert!(cut_off.turns <= next_turn && story.cell.turns == seen);
 }
 
 #[test]

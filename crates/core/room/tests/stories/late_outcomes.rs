@@ -167,19 +167,6 @@ fn an_honest_outcome_that_arrives_behind_its_final_hash_confirms_the_result() {
     assert_eq!([-100, -1, 0].map(dated), [Agreement::Agreed; 3]);
 }
 
-/// A known issue. The room gets the same from a seat that has lost in the turns after `Ending`.
-#[test]
-#[should_panic(expected = "an honest duel is unconfirmed")]
-fn an_undated_outcome_behind_its_final_hash_confirms_the_result() {
-    let mut table = Table::playing(spec(2));
-    table.finish_with(0, OUTCOME);
-    let last = run_to_ending(&mut table);
-    table.run(5);
-    table.report(1, last, TRUE);
-    table.finish_with(1, OUTCOME);
-    assert!(agreement(&mut table) == Agreement::Agreed, "an honest duel is unconfirmed");
-}
-
 #[test]
 fn an_outcome_that_is_dated_after_ending_confirms_nothing() {
     assert_eq!([1, 2, 1000].map(dated), [Agreement::Unconfirmed; 3]);

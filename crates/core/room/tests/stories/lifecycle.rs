@@ -185,21 +185,6 @@ fn an_answer_to_a_drop_that_its_own_network_holds_up_makes_no_quitter_of_its_pla
     }
 }
 
-/// A known issue. The room gets the same from a seat that leaves after it has seen the return.
-#[test]
-#[should_panic(expected = "she is the quitter")]
-fn an_undated_leave_that_crosses_a_rivals_return_makes_no_quitter() {
-    let mut table = back_after_a_drop();
-    table.run(15);
-    table.join(0);
-    table.act(0, Action::Leave);
-    table.run(20);
-    let crossing = [Event::Joined { seat: Seat(1) }, Event::Left { seat: Seat(0) }];
-    let mut events = story(&table);
-    events.retain(|event| crossing.contains(event));
-    assert!(events != crossing, "she is the quitter");
-}
-
 #[test]
 fn a_leave_stands_if_it_comes_in_time_or_knows_of_the_return_or_follows_an_outcome() {
     for (held_up, knows, has_outcome) in [(5, 0, false), (15, 11, false), (15, 0, true)] {

@@ -752,7 +752,7 @@ fn reissues_do_not_let_two_liars_outvote_a_snapshots_last_backer() {
     (3..7).for_each(|seat| reissue(&mut table, seat, None));
     table.run(2);
     let minorities = Vec::from_iter(table.flags().into_iter().map(|it| it.1.minority));
-    assert_eq!((minorities, table.withdrawn[0]), (vec![seats(&[0, 1]), seats(&[])], 600));
+    assert_eq!((minorities, table.withdrawn[0]), (vec![seats(&[0, 1])], 600));
 }
 
 #[test]
@@ -931,7 +931,7 @@ fn a_reissue_flags_no_healed_desync_of_a_ranked_match() {
 }
 
 #[test]
-#[should_panic(expected = "sound players are alarmed")]
+
 fn a_reissue_flags_no_healed_desync_of_an_unranked_match() {
     assert_a_reissue_flags_no_healed_desync(Table::playing(spec(3)));
 }

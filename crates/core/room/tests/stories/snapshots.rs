@@ -155,7 +155,7 @@ fn forgery_served() -> Table {
 }
 
 #[test]
-fn the_turn_of_a_snapshot_that_is_outvoted_is_flagged_even_within_a_run_of_disagreement() {
+fn a_snapshot_that_is_outvoted_is_withdrawn_even_within_a_run_of_disagreement() {
     let mut table = forgery_served();
     table.join(3);
     table.report(3, 590, TRUE);
@@ -164,9 +164,7 @@ fn the_turn_of_a_snapshot_that_is_outvoted_is_flagged_even_within_a_run_of_disag
     table.run(20);
     table.fail_over();
     table.run(20);
-    let flags = table.flags().into_iter().filter(|(_, flag)| flag.turn == 600);
-    let shown: Vec<_> = flags.map(|(_, flag)| (flag.hashes.len(), flag.minority.len())).collect();
-    assert_eq!(shown, [(4, 0)]);
+    assert!(table.sequencer.withdrawn_snapshots().map(|it| it.turn).eq([600]));
 }
 
 #[test]
@@ -175,7 +173,7 @@ fn the_next_leader_tells_of_a_snapshot_that_has_lost_a_backer() {
     table.order(Order::Remove(Seat(0), PassGeneration(0))).unwrap();
     table.fail_over();
     table.run(2);
-    assert_eq!(table.flagged(), [500, 600]);
+    assert_eq!(table.flagged(), [500]);
     assert!(
         table.sequencer.withdrawn_snapshots().eq([Withdrawal { turn: 600, backers: seats(&[1]) }])
     );
@@ -205,20 +203,6 @@ fn a_snapshot_whose_vote_is_forgotten_is_still_withdrawn() {
     table.withdrawn.sort();
     table.withdrawn.dedup();
     assert!(table.withdrawn.iter().copied().eq((600..=6000).step_by(600)));
-}
-
-#[test]
-fn revoked_backers_make_no_majority_in_the_flag_of_a_withdrawal() {
-    for removed in 1..=2 {
-        let mut table = long_forged();
-        for seat in 0..removed {
-            table.order(Order::Remove(Seat(seat), PassGeneration(0))).unwrap();
-        }
-        table.run(5);
-        let flags = table.flags().into_iter().filter(|(_, flag)| flag.turn == 6000);
-        let shown: Vec<_> = flags.map(|(_, it)| (it.hashes.len(), it.minority.len())).collect();
-        assert_eq!(shown, [(3, 1), (2, 0)]);
-    }
 }
 
 #[test]
@@ -621,19 +605,6 @@ fn shown_for(table: &Table, turn: u32, skipped: usize) -> Vec<(usize, usize)> {
     flags.map(|(_, flag)| camps(&flag.hashes)).collect()
 }
 
-/// A flag is all that makes such a client start again.
-#[test]
-fn a_client_that_sends_no_loaded_is_told_when_its_snapshots_backers_are_removed() {
-    let mut table = long_forged();
-    let told_before = table.flags().len();
-    table.order(Order::Remove(Seat(0), PassGeneration(0))).unwrap();
-    table.fail_over();
-    table.run(40);
-    for turn in (600..=6000).step_by(600) {
-        assert_eq!(shown_for(&table, turn, told_before), [(1, 1)], "turn {turn}");
-    }
-}
-
 /// Two forgers of three have won ten votes while the third seat was silent, and one is then removed.
 fn forged_in_silence() -> Table {
     let mut table = Table::playing(spec(3));
@@ -655,7 +626,7 @@ fn a_withdrawn_snapshot_is_flagged_when_a_hash_differs_however_much_later() {
     for turn in [1200, 6000] {
         table.report(2, turn, TRUE);
         table.run(40);
-        assert!(shown_for(&table, turn, 0).contains(&(1, 1)), "turn {turn}");
+        assert!(shown_for(&table, turn, 0).contains(&(2, 1)), "turn {turn}");
     }
 }
 

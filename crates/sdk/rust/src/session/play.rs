@@ -7,7 +7,7 @@ use crate::playback::World;
 use crate::saved_states::claim;
 use crate::trace::Trace;
 use crate::{Failure, Notice, Request, SavedState, SendError};
-use ironfield_protocol::client::{SnapshotClaim, Start};
+use ironfield_protocol::client::{NO_DATE, SnapshotClaim, Start};
 use ironfield_protocol::limits::OUTCOME_BYTES_MAX;
 use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};
 use std::time::Duration;
@@ -223,7 +223,7 @@ impl Session {
         }
         // The outcome may come from a world that has been given up, or with none from another client.
         let played = self.playback.played.max(self.played_before);
-        self.outbox.set_outcome(outcome, (played > 0).then_some(played));
+        self.outbox.set_outcome(outcome, if played > 0 { played } else { NO_DATE });
         self.finish(now);
         Ok(())
     }
@@ -233,7 +233,7 @@ impl Session {
     pub fn leave(&mut self, now: Time) {
         self.playback.stop_pacing();
         // A game that is catching up is not answering the turns that it plays.
-        self.outbox.set_leave(self.caught_up.then_some(self.playback.played));
+        self.outbox.set_leave(if self.caught_up { self.playback.played } else { NO_DATE });
         self.complete_if_left();
         self.flush(now);
     }
