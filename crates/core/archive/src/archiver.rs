@@ -1,10 +1,9 @@
 //! The state machine that stores each ended match's three objects in order: its replay, its status,
 //! and its batch of the results feed.
 
-use crate::copies::{Copies, Step};
 use crate::feed::{Begun, FeedWriter};
 use crate::heads::hearers;
-use crate::{Covers, Head, Keeper, Name, Storage, with_failure_domains};
+use crate::{Head, Keeper, Name, with_failure_domains};
 use bytes::Bytes;
 use ironfield_protocol::NodeId;
 use ironfield_protocol::api::{FeedEvent, MatchStatus};
@@ -15,12 +14,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RequestId(u64);
 
-/// Names the write of one object to one host.
+/// Names the write of one object.
 #[derive(Clone, Copy, Debug)]
-pub struct WriteId {
-    object: u64,
-    pub host: NodeId,
-}
+pub struct WriteId(u64);
 
 /// What an object holds. `R` is the driver's handle to a file, which is never looked into.
 #[derive(Clone, Debug)]
@@ -32,7 +28,7 @@ pub enum Content<R> {
 /// A match that is to be archived, because it has ended or been cut off.
 pub struct Ended<R> {
     pub status: MatchStatus,
-    /// The file of that status, if some host has stored it already. New copies must equal it.
+    /// The file of that status, if it has been stored already, or encloses attachments.
     pub status_file: Option<R>,
     /// A match has no replay if some of its turns are lost.
     pub replay: Option<R>,
@@ -40,10 +36,8 @@ pub struct Ended<R> {
 
 #[derive(Debug)]
 pub enum Effect<R> {
-    /// Store the object durably on `write.host`, and call [`Archiver::on_written`] exactly once.
+    /// Store the object durably, and call [`Archiver::on_written`] exactly once.
     Write { write: WriteId, name: Name, content: Content<R> },
-    /// An object is on enough machines. If that is fewer than are wanted, repair should add more.
-    Stored { name: Name, holders: Vec<NodeId> },
     /// Tell `host`, which may be this one, how far the stream has got, and call [`Archiver::on_told`] exactly once.
     Tell { host: NodeId, stream: u64, head: Head },
     /// A request is complete. Its match may be released only if `is_safe`, and otherwise the driver
@@ -64,28 +58,18 @@ struct Match<R> {
     request: RequestId,
     status: Box<MatchStatus>,
     status_file: Option<R>,
-    replicas: Vec<NodeId>,
-}
-
-struct Object<R> {
-    name: Name,
-    content: Content<R>,
-    copies: Copies,
-    purpose: Purpose<R>,
 }
 
 /// Stores one host's ended matches in the archive. Its driver limits the number of unfinished
 /// requests.
 pub struct Archiver<R> {
     me: NodeId,
-    storage: Storage,
     keepers: Vec<Keeper>,
-    covers: Covers,
     unix_s: u64,
     feed: FeedWriter,
     /// The hosts that are being told of the newest batch, while its requests wait for one of them to hear.
     hearers: BTreeSet<NodeId>,
-    objects: BTreeMap<u64, Object<R>>,
+    objects: BTreeMap<u64, Purpose<R>>,
     last_id: u64,
     effects: VecDeque<Effect<R>>,
 }
@@ -94,12 +78,10 @@ impl<R: Clone> Archiver<R> {
     /// Creates an archiver that writes to the results feed's stream number `stream`. That must be a
     /// new random number at every start, because a restored disk could not say how far the host's
     /// last stream had got.
-    pub fn new(me: NodeId, storage: Storage, stream: u64) -> Archiver<R> {
+    pub fn new(me: NodeId, stream: u64) -> Archiver<R> {
         Archiver {
             me,
-            storage,
             keepers: Vec::new(),
-            covers: Covers::default(),
             unix_s: 0,
             feed: FeedWriter::new(stream),
             hearers: BTreeSet::new(),
@@ -114,19 +96,9 @@ impl<R: Clone> Archiver<R> {
         self.keepers = with_failure_domains(keepers);
     }
 
-    /// Sets the covers that the objects which are begun from now on must keep true.
-    pub fn set_covers(&mut self, covers: Covers) {
-        self.covers = covers;
-    }
-
     /// Sets the stream of the batches that are begun from now on.
     pub fn set_stream(&mut self, stream: u64) {
         self.feed.set_stream(stream);
-    }
-
-    /// The stream of the batch that was begun last.
-    pub fn stream(&self) -> u64 {
-        self.feed.stream()
     }
 
     /// Sets the time with which batches of the feed are dated from now on.
@@ -137,9 +109,8 @@ impl<R: Clone> Archiver<R> {
     /// Begins to archive a match. Archiving it twice only repeats its result, or its cut-off, in the feed.
     pub fn archive(&mut self, Ended { mut status, status_file, replay }: Ended<R>) -> RequestId {
         let (request, [name, _]) = (RequestId(self.new_id()), Name::of_match(&status));
-        let replicas = std::mem::take(&mut status.replicas);
-        status.leader = None;
-        let ended = Match { request, status: Box::new(status), status_file, replicas };
+        (status.leader, status.replicas) = (None, Vec::new());
+        let ended = Match { request, status: Box::new(status), status_file };
         match replay {
             Some(replay) => self.store(name, Content::File(replay), Purpose::Replay(ended)),
             None => self.store_status(ended),
@@ -167,9 +138,18 @@ impl<R: Clone> Archiver<R> {
     }
 
     pub fn on_written(&mut self, write: WriteId, is_durable: bool) {
-        let mut object = self.objects.remove(&write.object).expect("each write is reported once");
-        let step = object.copies.on_written(write.host, is_durable);
-        self.take_step(write.object, object, step);
+        match self.objects.remove(&write.0).expect("each write is reported once") {
+            purpose if is_durable => self.on_stored(purpose),
+            Purpose::Replay(ended) | Purpose::Status(ended) => {
+                cov_mark::hit!(a_replay_or_a_status_was_not_stored);
+                self.finish(ended.request, false);
+            }
+            Purpose::Alone(request) => self.finish(request, false),
+            Purpose::Batch => {
+                cov_mark::hit!(a_batch_of_the_feed_was_not_stored);
+                self.finish_batch(false);
+            }
+        }
     }
 
     pub fn on_told(&mut self, host: NodeId, head: Head, has_heard: bool) {
@@ -182,28 +162,6 @@ impl<R: Clone> Archiver<R> {
                 self.tell_the_rest(&hearers(&self.keepers, self.me));
             }
             self.finish_batch(has_heard);
-        }
-    }
-
-    fn take_step(&mut self, id: u64, object: Object<R>, step: Step) {
-        match step {
-            Step::WriteTo(hosts) => self.write(id, object, &hosts),
-            Step::Wait => self.write(id, object, &[]),
-            Step::Stored => {
-                let (name, holders) = (object.name, object.copies.holders());
-                self.effects.push_back(Effect::Stored { name, holders });
-                self.on_stored(object.purpose);
-            }
-            Step::Failed => match object.purpose {
-                Purpose::Replay(ended) | Purpose::Status(ended) => {
-                    self.finish(ended.request, false);
-                }
-                Purpose::Alone(request) => self.finish(request, false),
-                Purpose::Batch => {
-                    cov_mark::hit!(a_batch_of_the_feed_was_not_stored);
-                    self.finish_batch(false);
-                }
-            },
         }
     }
 
@@ -254,11 +212,9 @@ impl<R: Clone> Archiver<R> {
         }
     }
 
-    /// That wakes the readers who wait. With a bucket they also rely on it, in place of a listing.
+    /// That wakes the readers who wait.
     fn tell_of_head(&mut self) {
-        if self.storage == Storage::Bucket {
-            self.hearers = hearers(&self.keepers, self.me);
-        }
+        self.hearers = hearers(&self.keepers, self.me);
         self.tell([self.me].into_iter().chain(self.hearers.clone()).collect());
         if self.hearers.is_empty() {
             self.tell_the_rest(&BTreeSet::new());
@@ -289,32 +245,9 @@ impl<R: Clone> Archiver<R> {
     }
 
     fn store(&mut self, name: Name, content: Content<R>, purpose: Purpose<R>) {
-        // A match's copies go to the hosts of its replicas, so the archive is spread as evenly as
-        // the replicas are.
-        let preferred = match &purpose {
-            Purpose::Replay(ended) | Purpose::Status(ended) => &ended.replicas[..],
-            Purpose::Batch | Purpose::Alone(_) => &[],
-        };
-        let mut copies =
-            Copies::new(self.me, self.storage, &self.keepers, preferred).keeping(&self.covers);
-        // A batch that fails is never written again. A lone copy of it could not be repaired if it were
-        // damaged, and would hold up the feed's readers.
-        let step = match (&purpose, self.storage) {
-            (Purpose::Batch, Storage::Folders) => copies.others_first(),
-            _ => Step::WriteTo(vec![self.me]),
-        };
         let id = self.new_id();
-        self.take_step(id, Object { name, content, copies, purpose }, step);
-    }
-
-    /// Asks for the object to be written to `hosts`, and keeps it until they have answered.
-    fn write(&mut self, id: u64, object: Object<R>, hosts: &[NodeId]) {
-        self.effects.extend(hosts.iter().map(|&host| Effect::Write {
-            write: WriteId { object: id, host },
-            name: object.name,
-            content: object.content.clone(),
-        }));
-        self.objects.insert(id, object);
+        self.objects.insert(id, purpose);
+        self.effects.push_back(Effect::Write { write: WriteId(id), name, content });
     }
 
     fn new_id(&mut self) -> u64 {

@@ -17,7 +17,7 @@ pub struct Batch {
     /// Its own name, which shows a file that has been put in another batch's place.
     pub name: Option<Name>,
     /// The number of the last batch that is known to be stored. A failed write leaves a gap in the
-    /// numbers, and this lets a reader tell such a gap from a batch whose hosts it cannot reach.
+    /// numbers, and this lets a reader tell such a gap from a batch that is missing.
     pub previous: Option<u64>,
     /// When that batch was stored, which tells a reader who cannot find it whether it has expired.
     #[serde(default)]
@@ -77,10 +77,6 @@ impl FeedWriter {
         if std::mem::replace(&mut self.next_stream, stream) != stream {
             self.unheard.clear();
         }
-    }
-
-    pub fn stream(&self) -> u64 {
-        self.stream
     }
 
     /// The match's divergences that this host has not put in the feed.

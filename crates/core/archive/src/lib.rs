@@ -1,6 +1,6 @@
 //! Decides when an ended match is safe in the archive. Its replicas release it only after that.
 //!
-//! A match is safe once three objects are each on two machines, in two zones: its replay, its last status, and a
+//! A match is safe once the store has three objects: its replay, its last status, and a
 //! batch of the results feed that holds its result. They are stored in that order, so whoever reads
 //! a result can fetch the replay. A match that was cut off is stored in the same way, under names
 //! that leave room for a longer prefix, or for its true result, to turn up later.
@@ -17,26 +17,18 @@
 
 mod archiver;
 mod attachment;
-mod copies;
-mod covers;
 mod feed;
 mod heads;
+mod keeper;
 mod name;
 mod page;
-mod quorum;
 mod requests;
-mod spread;
 
 pub use archiver::{Archiver, Content, Effect, Ended, RequestId, WriteId, status_json};
 pub use attachment::Attachment;
-pub use copies::{COPIES_NEEDED, COPIES_WANTED, Keeper, Storage, with_failure_domains};
-pub use covers::Covers;
 pub use feed::Batch;
-pub use heads::{
-    FinishedStreams, Head, Heads, HeadsReport, Reliable, Stream, Unread, hearers, proxies,
-};
+pub use heads::{Head, Heads, HeadsReport, Stream, Unread};
+pub use keeper::{Keeper, is_majority, with_failure_domains};
 pub use name::Name;
 pub use page::{BatchId, FETCHES_MAX, PAGE_EVENTS, PageReader, Positions};
-pub use quorum::is_majority;
 pub use requests::{Patience, Requests, SILENCE_MAX, Try};
-pub use spread::missing_copies;

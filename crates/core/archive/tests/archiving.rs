@@ -1,8 +1,6 @@
 //! The order of a match's writes, and what follows when some of them fail.
 
-use ironfield_core_archive::{
-    Archiver, Batch, Content, Effect, Ended, Keeper, Name, RequestId, Storage,
-};
+use ironfield_core_archive::{Archiver, Batch, Content, Effect, Ended, Keeper, Name, RequestId};
 use ironfield_protocol::api::{FeedEvent, MatchStatus, Phase, RoomStatus};
 use ironfield_protocol::turn::Divergence;
 use ironfield_protocol::{MatchId, MatchSpec, NodeId, SeatSet};
@@ -11,7 +9,7 @@ const STREAM: u64 = 7;
 
 /// Host 1's archiver, in a cell of five machines.
 fn archiver() -> Archiver<()> {
-    let mut archiver = Archiver::new(NodeId(1), Storage::Folders, STREAM);
+    let mut archiver = Archiver::new(NodeId(1), STREAM);
     let keeper = |id| Keeper::alone(NodeId(id));
     archiver.set_keepers((1..=5).map(keeper).collect());
     archiver
@@ -62,21 +60,21 @@ fn batch(number: u64) -> Name {
 
 #[derive(Default)]
 struct Outcome {
-    writes: Vec<(Name, u32)>,
+    writes: Vec<Name>,
     /// Each batch's `previous`, and its events as letters: D for a divergence and R for a result.
     batches: Vec<(Option<u64>, String)>,
     verdicts: Vec<(RequestId, bool)>,
 }
 
-/// Carries out every write, of which those that `fails` picks are not durable.
+/// Carries out every write and call. `fails` picks those that fail, by the object and by the host that is told of it,
+/// which is 1 for a write.
 fn run(archiver: &mut Archiver<()>, fails: impl Fn(Name, u32) -> bool) -> Outcome {
     let mut outcome = Outcome::default();
     while let Some(effect) = archiver.poll() {
         match effect {
             Effect::Write { write, name, content } => {
-                outcome.writes.push((name, write.host.0));
-                if let (Name::Batch { .. }, Content::Json(json), 2) = (name, content, write.host.0)
-                {
+                outcome.writes.push(name);
+                if let (Name::Batch { .. }, Content::Json(json)) = (name, content) {
                     let Batch { previous, events, .. } = serde_json::from_slice(&json).unwrap();
                     let letter = |event: &FeedEvent| match event {
                         FeedEvent::Divergence { .. } => 'D',
@@ -85,12 +83,11 @@ fn run(archiver: &mut Archiver<()>, fails: impl Fn(Name, u32) -> bool) -> Outcom
                     };
                     outcome.batches.push((previous, events.iter().map(letter).collect()));
                 }
-                archiver.on_written(write, !fails(name, write.host.0));
+                archiver.on_written(write, !fails(name, 1));
             }
             Effect::Tell { host, head, .. } => {
                 archiver.on_told(host, head, !fails(batch(head.newest), host.0))
             }
-            Effect::Stored { .. } => {}
             Effect::Finished { request, is_safe } => outcome.verdicts.push((request, is_safe)),
         }
     }
@@ -98,26 +95,23 @@ fn run(archiver: &mut Archiver<()>, fails: impl Fn(Name, u32) -> bool) -> Outcom
 }
 
 #[test]
-fn the_replay_and_the_status_go_to_the_replicas_hosts_before_the_result_is_announced() {
+fn the_replay_and_the_status_are_stored_before_the_result_is_announced() {
     let (mut archiver, id) = (archiver(), status(1).id);
     let request = archiver.archive(ended(1, Some(())));
     let outcome = run(&mut archiver, |_, _| false);
-    let to = |name, hosts: [u32; 3]| hosts.map(|host| (name, host));
-    let expected =
-        [to(Name::Replay(id), [1, 4, 5]), to(Name::Status(id), [1, 4, 5]), to(batch(0), [2, 3, 1])];
-    assert_eq!(outcome.writes, expected.concat());
+    assert_eq!(outcome.writes, [Name::Replay(id), Name::Status(id), batch(0)]);
     assert_eq!(outcome.verdicts, [(request, true)]);
 }
 
 #[test]
-fn a_match_is_not_safe_if_any_of_its_objects_has_only_one_copy() {
+fn a_match_is_not_safe_if_any_of_its_objects_is_not_stored() {
     let id = status(1).id;
     for unlucky in [Name::Replay(id), Name::Status(id), batch(0)] {
         let mut archiver = archiver();
         let request = archiver.archive(ended(1, Some(())));
-        let outcome = run(&mut archiver, |name, host| name == unlucky && host != 1);
+        let outcome = run(&mut archiver, |name, _| name == unlucky);
         assert_eq!(outcome.verdicts, [(request, false)]);
-        assert_eq!(outcome.writes.last().unwrap().0, unlucky, "a later object was begun");
+        assert_eq!(*outcome.writes.last().unwrap(), unlucky, "a later object was begun");
     }
 }
 
@@ -127,7 +121,7 @@ fn a_failed_batch_leaves_a_hole_that_the_next_one_names() {
     for (number, id) in (0..).zip([1, 2, 2, 3]) {
         archiver.archive(ended(id, None));
         let outcome = run(&mut archiver, |name, _| name == batch(1));
-        assert_eq!(outcome.writes.last().unwrap().0, batch(number));
+        assert_eq!(*outcome.writes.last().unwrap(), batch(number));
         batches.extend(outcome.batches);
     }
     let expected = [None, Some(0), Some(0), Some(2)].map(|previous| (previous, "DR".into()));
@@ -159,30 +153,15 @@ fn one_matchs_failure_does_not_touch_another_that_is_in_hand() {
 }
 
 #[test]
-fn a_match_is_archived_on_other_hosts_if_this_hosts_folder_takes_nothing() {
-    let mut archiver = archiver();
-    let request = archiver.archive(ended(1, Some(())));
-    assert_eq!(run(&mut archiver, |_, host| host == 1).verdicts, [(request, true)]);
-}
-
-/// Its name is never written again, so damage to a lone copy could not be repaired.
-#[test]
-fn a_batch_is_not_written_here_unless_another_host_has_it() {
-    let mut archiver = archiver();
-    archiver.announce_divergences(&[status(1)]);
-    assert!(!run(&mut archiver, |_, host| host != 1).writes.contains(&(batch(0), 1)));
-}
-
-#[test]
 fn a_result_in_a_bucket_is_written_once_and_is_safe_once_another_zone_has_heard_of_it() {
-    let mut archiver = Archiver::new(NodeId(1), Storage::Bucket, STREAM);
+    let mut archiver = Archiver::new(NodeId(1), STREAM);
     let keeper =
         |(id, zone): (u32, char)| Keeper { zone: zone.into(), ..Keeper::alone(NodeId(id)) };
     archiver.set_keepers((1..).zip("aabc".chars()).map(keeper).collect());
     let attempts = [2, 2, 3].map(|last_in_reach| {
         archiver.archive(ended(1, None));
         let Outcome { writes, verdicts, .. } = run(&mut archiver, |_, host| host > last_in_reach);
-        (writes.iter().filter(|it| it.0.match_id().is_none()).count(), verdicts[0].1)
+        (writes.iter().filter(|it| it.match_id().is_none()).count(), verdicts[0].1)
     });
     assert_eq!(attempts, [(1, false), (0, false), (0, true)]);
 }

@@ -3,8 +3,7 @@
 use ironfield_core_archive::*;
 use ironfield_protocol::api::FeedEvent;
 use ironfield_protocol::turn::Divergence;
-use ironfield_protocol::{CellId, MatchId, NodeId, SeatSet};
-use std::collections::BTreeMap;
+use ironfield_protocol::{CellId, MatchId, SeatSet};
 
 const CELL: CellId = CellId(0);
 
@@ -102,61 +101,4 @@ fn a_head_vouches_for_no_batch_from_before_a_failed_write() {
     let head = [0, 1, 3, 4].into_iter().fold(None, |head, it| Some(Head::after(head, it, 50 + it)));
     let from = |next| head.unwrap().batches_from(next, 9).map(Vec::from_iter);
     assert_eq!([2, 4, 5].map(from), [None, Some(vec![(4, Some(53))]), Some(vec![])]);
-}
-
-/// Each letter is a host's zone. It is a capital if the host answers, and a digit if it has only just started, in zone a.
-fn weigh(finished: &mut FinishedStreams, hosts: &str) -> Reliable {
-    let (mut keepers, mut reports) = (Vec::new(), BTreeMap::new());
-    for (id, letter) in (1..).zip(hosts.chars()) {
-        let zone = if letter.is_numeric() { 'a' } else { letter.to_ascii_lowercase() }.into();
-        keepers.push(Keeper { zone, ..Keeper::alone(NodeId(id)) });
-        let (heads, writing) = (Heads::default(), (id.into(), CELL));
-        let report = HeadsReport {
-            heads,
-            writing,
-            has_looked: letter.is_uppercase(),
-            has_checked_lately: true,
-        };
-        reports.extend((!letter.is_lowercase()).then_some((NodeId(id), report)));
-    }
-    let before = [1, 2, 3, 99].map(|stream| ((stream, CELL), Head::after(None, 0, 0)));
-    finished.weigh(keepers, &Heads(before.into()), &reports)
-}
-
-#[test]
-fn heads_are_relied_on_while_one_host_is_silent_or_has_forgotten() {
-    let is_reliable = |hosts| weigh(&mut Default::default(), hosts) == Reliable::All;
-    assert_eq!(["AAA", "AAa", "AA1", "aABBCC", "A1BBCC", "AABb"].map(is_reliable), [true; 6]);
-    // One of the two may be in another zone by now, and so count as having heard of the other's batches.
-    assert_eq!(["aaBBCC", "a1BBCC"].map(is_reliable), [false; 2]);
-    assert_eq!(["AAAaa", "Aa1", "aAbBCC", "1AbBCC", "AAAbb"].map(is_reliable), [false; 5]);
-}
-
-#[test]
-fn otherwise_only_the_streams_that_silent_hosts_may_write_are_listed() {
-    let finished = &mut FinishedStreams::default();
-    let only = |streams: &[u64]| Reliable::Only(streams.iter().map(|&it| (it, CELL)).collect());
-    assert_eq!(weigh(finished, "aaAAA"), only(&[3, 4, 5]));
-    weigh(finished, "AAAAA");
-    assert_eq!(weigh(finished, "aaAAA"), only(&[3, 4, 5, 99]));
-}
-
-/// A host there gives out a batch of which no other has heard, even if it is cut off from its own machine's other host.
-#[test]
-fn on_two_machines_a_reader_lists_while_any_host_is_silent() {
-    let keeper = |(id, machine): (u32, char)| Keeper {
-        machine: machine.into(),
-        ..Keeper::alone(NodeId(id))
-    };
-    let keepers = Vec::from_iter((1..).zip("aab".chars()).map(keeper));
-    let report = |id: u32| {
-        let (heads, writing) = (Heads::default(), (id.into(), CELL));
-        (NodeId(id), HeadsReport { heads, writing, has_looked: true, has_checked_lately: true })
-    };
-    let lists_without = |silent| {
-        let reports = (1..=3).filter(|&id| Some(id) != silent).map(report).collect();
-        FinishedStreams::default().weigh(keepers.clone(), &Heads::default(), &reports)
-            != Reliable::All
-    };
-    assert_eq!([None, Some(1), Some(2), Some(3)].map(lists_without), [false, true, true, true]);
 }

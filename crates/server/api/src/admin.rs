@@ -66,21 +66,11 @@ impl Rpc for AdminCommand {
                     ensure_host(node, id)?;
                 }
                 ensure_stopped(node, id).await?;
-                // An order that fails may have reached some hosts, and then counts.
-                let outcome = node.command_hosts(Call::AcceptLoss(id), as_of).await;
-                node.accept_lost_folder(id, outcome.is_ok()).await?;
-                outcome?;
+                node.command_hosts(Call::AcceptLoss(id), as_of).await?;
                 tracing::warn!(host = %id, "an operator has accepted the loss of a host's disk");
             }
             AdminCommand::AcceptDamage { group, as_of } => {
-                let groups = Evidence::gather(node).await.groups();
                 node.command_hosts(Call::AcceptDamage(group), as_of).await?;
-                if let Some(group) = groups.iter().find(|it| it.id == group) {
-                    // A wiped host's report of the group names no replicas.
-                    let all = Vec::from_iter(node.own_hosts().iter().map(|host| host.id));
-                    let hosts = if group.replicas.is_empty() { &all } else { &group.replicas };
-                    node.accept_wiped_folders(hosts).await?;
-                }
                 tracing::warn!(%group, "an operator has accepted the loss of a group's damaged data");
             }
             AdminCommand::AcceptUntraced { as_of } => {
@@ -201,9 +191,7 @@ async fn init(node: &Node, as_of: u64) -> Result<()> {
     let heard = overview.hosts.iter().filter(|host| host.heard).map(|host| host.id);
     let founder = node.own_member(heard.fold(node.info.id, NodeId::min))?;
     match node.call(&founder, &AtCore(Call::AsOf(as_of, Box::new(Call::Init)))).await? {
-        Ok(_) => {
-            node.accept_wiped_folders(&Vec::from_iter(overview.hosts.iter().map(|it| it.id))).await
-        }
+        Ok(_) => Ok(()),
         Err(Refusal::NoEffect(why) | Refusal::Invalid(why)) => Err(nothing_changed(why)),
         Err(refusal) => Err(refusal.into()),
     }

@@ -27,7 +27,7 @@ use futures_util::future::{join_all, try_join};
 use ironfield_core_host::{Call, LABEL_BYTES_MAX, Refusal, Reply};
 use ironfield_protocol::api::{MatchPage, MatchQuery, MatchStatus, Phase, ProblemCode};
 use ironfield_protocol::{CellId, CutOff, MatchId, NodeInfo};
-use ironfield_server_archive::{Name, Part, read_json};
+use ironfield_server_archive::{Lookup, Name, Part, read_json};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -105,7 +105,8 @@ pub async fn archived_status(node: &Node, id: MatchId, otherwise: Error) -> Resu
     // A stored status never changes, but a sealed replica adds the replay if its turns come back.
     if status.turns_lost && status.result.is_some() {
         let [replay, _] = Name::of_match(&status);
-        status.turns_lost = node.host()?.archive.find(node, replay).await.found().is_none();
+        status.turns_lost =
+            !matches!(node.host()?.archive.find(node, replay).await, Ok(Lookup::Found(_)));
     }
     Ok(status)
 }
@@ -120,7 +121,7 @@ pub async fn unless_outranked(node: &Node, status: MatchStatus) -> Result<MatchS
     match archived_status(node, status.id, Error::not_found("it is not archived")).await {
         Ok(other) if other.cut_off.as_ref().is_none_or(|it| Some(it.turns) > kept) => Ok(other),
         Err(error) if error.code() != ProblemCode::NotFound => Err(Error::unavailable(
-            "the match is held or cut off, and part of the archive is out of reach, which may have its result",
+            "the match is held or cut off, and the archive is out of reach, which may have its result",
         )),
         _ => Ok(status),
     }

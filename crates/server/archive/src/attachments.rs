@@ -10,12 +10,10 @@
 //! No log makes two hosts' versions of an attachment equal. Either is true, and a store keeps the first that it gets.
 
 use crate::{Archive, Blob, Cell, Lookup, Name, Part, Result, blocking, checksum, streaming};
-use anyhow::Context;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
 use ironfield_core_archive::Attachment;
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::{MatchId, frame};
 use std::collections::BTreeMap;
 use std::io::Read;
@@ -34,31 +32,17 @@ pub struct Attached {
 }
 
 impl Attached {
-    /// Fails until the cell uses format 2.
-    pub async fn new(
-        cell: &impl Cell,
-        id: MatchId,
-        attachment: Attachment,
-        bytes: Bytes,
-    ) -> Result<Attached> {
-        let needs = Needs::met_by(cell.format()).context("the cell has yet to be upgraded")?;
+    pub async fn new(id: MatchId, attachment: Attachment, bytes: Bytes) -> Result<Attached> {
         let write =
             move || Ok(checksum::with_trailer([&opening(id, attachment), &bytes[..]].concat()));
-        Ok(Attached { name: Name::Attachment(needs, id, attachment), file: blocking(write).await? })
+        Ok(Attached { name: Name::of_attachment(id, attachment), file: blocking(write).await? })
     }
 }
 
 impl Archive {
-    /// Stores an attachment as an object of its own, at any time in a match's life. It succeeds once losing any one
-    /// machine cannot lose that, and fails until the cell uses format 2.
-    pub async fn attach(
-        &self,
-        cell: &impl Cell,
-        id: MatchId,
-        attachment: Attachment,
-        bytes: Bytes,
-    ) -> Result<()> {
-        self.attach_in_order(&[Attached::new(cell, id, attachment, bytes).await?]).await
+    /// Stores an attachment as an object of its own, at any time in a match's life.
+    pub async fn attach(&self, id: MatchId, attachment: Attachment, bytes: Bytes) -> Result<()> {
+        self.attach_in_order(&[Attached::new(id, attachment, bytes).await?]).await
     }
 
     /// The same for several, of which each is safe before the next is written.
@@ -69,17 +53,14 @@ impl Archive {
         Ok(())
     }
 
-    /// Finds an attachment of a match of this cell, in whichever way it was stored. Most never exist, so it does
-    /// without silent hosts as [`find_safe`](Self::find_safe) does.
+    /// Finds an attachment of a match of this cell, in whichever way it was stored.
     pub async fn find_attachment(
         &self,
         cell: &impl Cell,
         id: MatchId,
         attachment: Attachment,
     ) -> Result<Lookup<Bytes>> {
-        let Some(needs) = Needs::met_by(cell.format()) else { return Ok(Lookup::Absent) };
-        let spared = self.spared(cell).await;
-        let Ok(status) = self.find_match_without(cell, id, Part::Status, &spared).await else {
+        let Ok(status) = self.find_match(cell, id, Part::Status).await else {
             return Ok(Lookup::Unreadable);
         };
         if let Lookup::Found(status) = &status
@@ -87,8 +68,7 @@ impl Archive {
         {
             return Ok(Lookup::Found(bytes));
         }
-        let object =
-            self.find_without(cell, Name::Attachment(needs, id, attachment), &spared).await;
+        let object = self.find(cell, Name::of_attachment(id, attachment)).await;
         Ok(match (object.unwrap_or(Lookup::Unreadable), status) {
             (Lookup::Found(blob), _) => {
                 let file = streaming::whole(blob).await?;

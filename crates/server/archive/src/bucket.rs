@@ -37,11 +37,6 @@ pub struct Bucket {
 }
 
 impl Bucket {
-    /// Opens `bucket/prefix`, with the settings in the usual `AWS_*` variables.
-    pub fn open(place: &str, probe: Path) -> Result<Bucket> {
-        Bucket::at(&format!("s3://{place}"), None, probe)
-    }
-
     /// Opens `s3://bucket/prefix` with the usual `AWS_*` variables, or `ironfield://host:port/prefix` with the keys.
     pub fn at(url: &str, keys: Option<&Keys>, probe: Path) -> Result<Bucket> {
         let Clients { objects, parts, endpoint } = client::clients(url, keys)?;

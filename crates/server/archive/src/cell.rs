@@ -1,9 +1,6 @@
 //! What the archive needs of the process around it: the cell's hosts, and a way to call them.
 
-use crate::{
-    Blob, Checksum, Difference, Inquiry, Lookup, Name, News, Probe, ProbeAnswer, Result, Summary,
-    Whereabouts,
-};
+use crate::{Blob, Inquiry, Name, Probe, ProbeAnswer, Result, Whereabouts};
 use ironfield_core_archive::{Head, HeadsReport, Keeper};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, Digest, MatchId, NodeId};
@@ -33,12 +30,6 @@ pub trait Cell: Sync {
     /// Every host of the cell, this one included, whether or not it is up.
     fn keepers(&self) -> Vec<Keeper>;
 
-    /// Whether these hosts and this one know of no other that may have objects. The list of
-    /// [`keepers`](Self::keepers) may be short.
-    fn is_nobody_left_out(&self, _others: &[NodeId]) -> impl Future<Output = bool> + Send {
-        std::future::ready(true)
-    }
-
     /// The hosts that are known here to have run in the cell, and that [`keepers`](Self::keepers) lacks.
     fn unlisted(&self) -> impl Future<Output = Vec<NodeId>> + Send {
         std::future::ready(Vec::new())
@@ -47,11 +38,6 @@ pub trait Cell: Sync {
     /// The hosts whose loss an operator has accepted.
     fn lost(&self) -> impl Future<Output = Vec<NodeId>> + Send {
         std::future::ready(Vec::new())
-    }
-
-    /// Whether the other hosts' folders have every object that is safe.
-    fn can_spare(&self, _hosts: &[NodeId]) -> impl Future<Output = bool> + Send {
-        std::future::ready(false)
     }
 
     /// Whether a match is on its replicas. It fails if that cannot be told.
@@ -75,9 +61,6 @@ pub trait Cell: Sync {
         inquiry: Inquiry,
     ) -> impl Future<Output = Result<Whereabouts>> + Send;
 
-    /// [`Archive::news_for`](crate::Archive::news_for) this host.
-    fn news(&self, host: NodeId) -> impl Future<Output = Result<News>> + Send;
-
     /// [`Archive::hear_head`](crate::Archive::hear_head).
     fn tell_head(
         &self,
@@ -89,63 +72,11 @@ pub trait Cell: Sync {
     /// [`Archive::report_heads`](crate::Archive::report_heads).
     fn heads(&self, host: NodeId, own: Digest) -> impl Future<Output = Result<HeadsReport>> + Send;
 
-    /// [`Store::compare`](crate::Store::compare).
-    fn compare(
-        &self,
-        host: NodeId,
-        summary: &Summary,
-    ) -> impl Future<Output = Result<Difference>> + Send;
-
-    /// [`Store::cut_offs`](crate::Store::cut_offs).
-    fn cut_offs(&self, host: NodeId, id: MatchId)
-    -> impl Future<Output = Result<Vec<Name>>> + Send;
-
-    /// [`Store::date_of_cut_offs`](crate::Store::date_of_cut_offs).
-    fn date_of_cut_offs(
-        &self,
-        host: NodeId,
-        id: MatchId,
-    ) -> impl Future<Output = Result<u64>> + Send;
-
-    /// [`Store::checksum_of`](crate::Store::checksum_of).
-    fn checksum_of(
-        &self,
-        host: NodeId,
-        name: Name,
-    ) -> impl Future<Output = Result<Lookup<Checksum>>> + Send;
-
-    /// [`Store::get_for_archiving`](crate::Store::get_for_archiving), with `None` unless the host has an undamaged copy.
-    /// The copy may take this host's reserve of disk space only if it `is_for_archiving`.
-    fn get(
-        &self,
-        host: NodeId,
-        name: Name,
-        is_for_archiving: bool,
-    ) -> impl Future<Output = Result<Option<Blob>>> + Send;
-
-    /// [`Store::put`](crate::Store::put).
-    fn put(
-        &self,
-        host: NodeId,
-        name: Name,
-        blob: Blob,
-        archived_unix_s: u64,
-    ) -> impl Future<Output = Result<()>> + Send;
-
     /// [`Archive::keep_aside`](crate::Archive::keep_aside).
     fn keep_aside(
         &self,
         host: NodeId,
         name: Name,
         file: Blob,
-    ) -> impl Future<Output = Result<()>> + Send;
-
-    /// [`Archive::take_repair`](crate::Archive::take_repair).
-    fn repair(
-        &self,
-        host: NodeId,
-        name: Name,
-        blob: Blob,
-        archived_unix_s: u64,
     ) -> impl Future<Output = Result<()>> + Send;
 }

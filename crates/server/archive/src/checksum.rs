@@ -1,4 +1,4 @@
-//! Every object carries a BLAKE3 checksum, so that damage is found and never copied.
+//! Every object carries a BLAKE3 checksum, so that damage is found and never served.
 //!
 //! A replay, a snapshot or an attachment ends with one. A JSON object gets two members in front of its own, and so stays
 //! readable by any tool: `{"checksum":"<hex>","format":1,...}`. That checksum covers all that

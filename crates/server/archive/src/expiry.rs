@@ -1,14 +1,16 @@
 //! Deletes old objects, by a time that no single host's clock decides.
 //!
-//! A wrong clock could destroy replays in two ways: a fast one makes every object look old, and a
-//! slow one dates a new object in the past. So both use the median of the machines' clocks. Where
-//! there are two medians, each takes the one that keeps the object longer.
+//! A fast clock would make every object look old, so the time is the median of the machines' clocks. Where there are
+//! two medians, the one that keeps an object longer is taken.
 
+mod retention;
 mod sweep;
 
 use crate::layout::{FEED, INDEX, REPLAYS};
-use crate::{Archive, Cell, Name, Result};
+use crate::store::Horizon;
+use crate::{Archive, Cell, Result};
 use anyhow::{Context, ensure};
+use ironfield_protocol::CellId;
 use std::sync::Mutex;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -29,7 +31,7 @@ const FEED_STEP_S: u64 = 3600;
 
 const SWEEP_EVERY_MAX: Duration = Duration::from_secs(6 * 3600);
 
-/// How often a long sweep asks the other hosts for the retention again.
+/// How often a long sweep reads the retention again.
 const CONFIRM_EVERY: Duration = Duration::from_secs(5);
 
 /// The cell's time, in seconds since 1970. The true time is within it if at most one clock is
@@ -92,26 +94,9 @@ impl CellClock {
 }
 
 impl Archive {
-    pub(crate) fn date_of_new_object(&self) -> Result<u64> {
-        // A bucket ignores the date, so writing to one does not wait for the other hosts.
-        if self.store.is_folder() { Ok(self.clock.now()?.latest) } else { Ok(0) }
-    }
-
     /// A time that is not before the true one, if the cell's clocks have been compared.
     pub(crate) fn latest_unix_s(&self) -> u64 {
         self.clock.now().map_or_else(|_| ironfield_server_net::clock::unix_s(), |now| now.latest)
-    }
-
-    /// Whether the next sweep will delete the object. If so, repair must not bring it back.
-    pub(crate) async fn is_expired(
-        &self,
-        cell: &impl Cell,
-        name: Name,
-        archived_unix_s: u64,
-    ) -> bool {
-        let section = if matches!(name.as_written(), Name::Batch { .. }) { FEED } else { REPLAYS };
-        self.cutoff(cell, section).is_ok_and(|cutoff| archived_unix_s < cutoff)
-            && !self.may_accompany_match(cell, name).await
     }
 
     /// Whether a batch that cannot be found may have been swept. The cell's time may have been behind
@@ -124,24 +109,21 @@ impl Archive {
     }
 
     /// Has the hosts remember how far the feed may be swept by now, and returns that.
-    pub(crate) fn advance_feed_expiry(&self, cell: &impl Cell) -> Result<u64> {
-        let cutoff = self.cutoff(cell, FEED)? / FEED_STEP_S * FEED_STEP_S;
+    pub(crate) fn advance_feed_expiry(&self) -> Result<u64> {
+        let cutoff = self.cutoff(FEED_RETENTION)? / FEED_STEP_S * FEED_STEP_S;
         self.identity.note_feed_expired_before(cutoff);
         Ok(cutoff)
     }
 
-    pub(crate) fn cutoff(&self, cell: &impl Cell, section: &str) -> Result<u64> {
-        let retention =
-            if section == FEED { FEED_RETENTION } else { self.identity.retention(cell)? };
+    /// An object from before this time is older than `retention`.
+    pub(crate) fn cutoff(&self, retention: Duration) -> Result<u64> {
         Ok(self.clock.now()?.earliest.saturating_sub(retention.as_secs()))
     }
 
     pub(crate) async fn keep_expiring(&self, cell: &impl Cell) {
         let replays = async {
-            if let Some(retention) = self.identity.own_retention() {
-                let [replays, index] =
-                    [REPLAYS, INDEX].map(|it| self.keep_sweeping(cell, it, retention));
-                tokio::join!(replays, index);
+            if let Some(retention) = self.retention {
+                self.keep_sweeping(cell, REPLAYS, retention).await;
             }
         };
         tokio::join!(replays, self.keep_sweeping(cell, FEED, FEED_RETENTION));
@@ -149,19 +131,24 @@ impl Archive {
 
     async fn keep_sweeping(&self, cell: &impl Cell, section: &str, retention: Duration) {
         loop {
-            // The gap is random, so that hosts which share an archive do not all list it together.
+            // The gap is random, so that the hosts do not all list the store together.
             let gap = SWEEP_EVERY_MAX.min(retention / 2);
             tokio::time::sleep(gap.mul_f64(0.5 + fastrand::f64())).await;
-            let sweep = async {
-                match section {
-                    FEED => self.sweep_cells(cell, FEED, self.advance_feed_expiry(cell)?).await,
-                    _ => self.sweep_by_retention(cell, section).await,
+            for owner in self.cells(cell) {
+                let sweep = async {
+                    match section {
+                        FEED => self.sweep(cell, FEED, owner, self.advance_feed_expiry()?).await,
+                        _ => self.sweep_replays(cell, owner).await,
+                    }
+                };
+                match sweep.await.map_err(|error| crate::bucket::cause_of(&error)) {
+                    Ok(0) => {}
+                    Ok(deleted) => tracing::info!(section, %owner, deleted, "expired old objects"),
+                    Err(error) => {
+                        metrics::counter!("ironfield_archive_expiry_failures_total").increment(1);
+                        tracing::warn!(section, %owner, error, "cannot expire the archive");
+                    }
                 }
-            };
-            match sweep.await {
-                Ok(0) => {}
-                Ok(deleted) => tracing::info!(section, deleted, "expired old parts of the archive"),
-                Err(error) => tracing::warn!(section, %error, "cannot expire the archive"),
             }
             if section == FEED {
                 self.feed.doubt();
@@ -169,36 +156,41 @@ impl Archive {
         }
     }
 
-    /// Sweeps for as long as the cell confirms the retention.
-    async fn sweep_by_retention(&self, cell: &impl Cell, section: &str) -> Result<usize> {
-        // The time is read first, since this host may be frozen after the others have answered.
+    /// Sweeps the replays of `owner` for as long as the store confirms their retention.
+    async fn sweep_replays(&self, cell: &impl Cell, owner: CellId) -> Result<usize> {
+        // The time is read first, since this host may be frozen after it has read the retention.
         let now = self.clock.now()?.earliest;
-        let retention = self.confirm_retention(cell).await?;
+        let retention = match self.retention_of(cell, owner).await {
+            Ok(retention) => retention,
+            Err(why) => {
+                tracing::warn!(%owner, why = crate::bucket::cause_of(&why), "no replay expires");
+                return Ok(0);
+            }
+        };
         let cutoff = now.saturating_sub(retention.as_secs());
+        let sweep = async {
+            self.store.raise(Horizon::Begun, owner, cutoff).await?;
+            let mut deleted = self.sweep(cell, REPLAYS, owner, cutoff).await?;
+            self.store.raise(Horizon::Swept, owner, cutoff).await?;
+            // Nobody keeps a retired cell's index, which has players' ids.
+            if owner != self.store.cell {
+                deleted += self.sweep(cell, INDEX, owner, cutoff).await?;
+            }
+            Ok(deleted)
+        };
         let objection = async {
             loop {
                 tokio::time::sleep(CONFIRM_EVERY).await;
                 ensure!(
-                    self.confirm_retention(cell).await? <= retention,
+                    self.retention_of(cell, owner).await? <= retention,
                     "the retention has grown"
                 );
             }
         };
         tokio::select! {
-            deleted = self.sweep_cells(cell, section, cutoff) => deleted,
+            deleted = sweep => deleted,
             error = objection => error,
         }
-    }
-
-    async fn sweep_cells(&self, cell: &impl Cell, section: &str, cutoff: u64) -> Result<usize> {
-        let mut deleted = anyhow::Ok(0);
-        for owner in self.cells(cell) {
-            let more = self.sweep(cell, section, owner, cutoff).await;
-            let failures = u64::from(more.is_err());
-            metrics::counter!("ironfield_archive_expiry_failures_total").increment(failures);
-            deleted = deleted.and_then(|so_far| Ok(so_far + more?));
-        }
-        deleted
     }
 }
 

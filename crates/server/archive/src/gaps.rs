@@ -4,10 +4,12 @@
 //! It is reported until it is back, or an operator has an empty batch put in its place.
 
 use crate::{Archive, Batch, Cell, Lookup, Name, Result, checksum, layout, read_json};
-use anyhow::{bail, ensure};
-use futures_util::future::join_all;
+use anyhow::{Context, bail};
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+const REVIEW_EVERY: Duration = Duration::from_secs(2);
 
 /// The missing batches that this host's readers have come upon, each with its date, unless it
 /// is known only from a listing.
@@ -33,26 +35,16 @@ impl Archive {
         name: Name,
         stored_unix_s: Option<u64>,
     ) -> Result<Option<Batch>> {
-        let has_expired = stored_unix_s.is_some_and(|date| self.has_batch_expired(date));
-        let found = match has_expired {
-            true => self.find_safe(cell, name).await,
-            false => self.find(cell, name).await,
-        };
-        let batch = match (found, stored_unix_s) {
+        let batch = match (self.find(cell, name).await?, stored_unix_s) {
             (Lookup::Found(json), _) => Some(read_json(json).await?),
             (Lookup::Absent, Some(date)) if self.has_batch_expired(date) => None,
-            // A silent host may have swept it too. A date of 0 says only that it need not exist.
-            (Lookup::Unreadable, Some(1..)) if has_expired && self.store.is_folder() => None,
             (Lookup::Unreadable, _) => bail!("part of the feed is out of reach or damaged"),
             (Lookup::Absent, date) => {
                 self.gaps.all().insert(name, date);
                 bail!("part of the feed is missing; `ironfield admin health` says what to do")
             }
         };
-        if self.gaps.all().remove(&name).is_some() && batch.is_some() {
-            // It has been copied back by hand, perhaps into one folder. A new epoch makes every host look.
-            self.monitor.renew_epoch();
-        }
+        self.gaps.all().remove(&name);
         Ok(batch)
     }
 
@@ -66,8 +58,16 @@ impl Archive {
         ))
     }
 
+    pub(crate) async fn keep_reviewing_gaps(&self, cell: &impl Cell) {
+        loop {
+            tokio::time::sleep(REVIEW_EVERY).await;
+            self.advance_feed_expiry().ok();
+            self.review_gaps(cell).await;
+        }
+    }
+
     /// Forgets the gaps that have been filled, or have expired.
-    pub(crate) async fn review_gaps(&self, cell: &impl Cell) {
+    async fn review_gaps(&self, cell: &impl Cell) {
         let gaps = self.gaps.all().clone();
         for (name, date) in gaps {
             // One that had only just expired is no longer listed.
@@ -76,7 +76,7 @@ impl Archive {
             if let (Name::Batch { stream, number }, None) = (name.as_written(), date)
                 && self
                     .store
-                    .batches(owner, stream, number, 1)
+                    .batches((stream, owner), number, 1)
                     .await
                     .is_ok_and(|it| !it.contains(&number))
             {
@@ -97,7 +97,7 @@ impl Archive {
         let mut is_changed = false;
         for name in self.gaps().into_iter().filter(|name| meant.contains(name)) {
             let (Name::Batch { number, .. }, Lookup::Absent) =
-                (name.as_written(), self.find(cell, name).await)
+                (name.as_written(), self.find(cell, name).await?)
             else {
                 continue;
             };
@@ -105,15 +105,9 @@ impl Archive {
             let previous = number.checked_sub(1);
             let empty = Batch { name: Some(name.as_written()), previous, ..Batch::default() };
             let file = checksum::with_checksum(&serde_json::to_vec(&empty)?);
-            let date = self.date_of_new_object()?;
-            let hosts = self.other_keepers(cell, |_| true).chain([cell.me()]);
-            let puts = join_all(hosts.map(|host| cell.put(host, name, file.clone(), date))).await;
-            let path = layout::path(self.store.cell, name);
-            ensure!(
-                puts.iter().any(Result::is_ok)
-                    || self.store.overwrite_lost(name, file).await.is_ok(),
-                "cannot write {path}"
-            );
+            let written = self.store.overwrite_lost(name, file).await;
+            written
+                .with_context(|| format!("cannot write {}", layout::path(self.store.cell, name)))?;
             tracing::warn!(?name, "an operator has accepted the loss of a batch of the feed");
             self.gaps.all().remove(&name);
             is_changed = true;

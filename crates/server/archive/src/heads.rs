@@ -1,33 +1,34 @@
-//! Finds the batches that a reader has yet to read in a bucket, and asks the bucket only what the hosts cannot say.
+//! Finds where each stream of the feed ends, and so which batches a reader has yet to read.
+//!
+//! Hosts tell each other of the batches that they store. Those *heads* are hints: they wake readers, spare a listing
+//! while there are events to give out, and reveal a last batch that has vanished. Only a listing of the store can show
+//! that a reader has caught up.
 
+use crate::bucket::cause_of;
 use crate::saved_heads::{HeadsFile, SavedHeads};
-mod sharing;
-
-use crate::store::Standing;
-use crate::{Archive, Cell, Home, Result};
-use anyhow::ensure;
+use crate::store::Anchor;
+use crate::{Archive, Cell, Home, Name, Result, Store};
+use anyhow::{Context, anyhow, ensure};
 use futures_util::future::join_all;
-use ironfield_core_archive::{
-    FinishedStreams, Head, Heads, HeadsReport, PAGE_EVENTS, Positions, Reliable, Stream, Unread,
-};
+use ironfield_core_archive::{Head, Heads, HeadsReport, PAGE_EVENTS, Positions, Stream, Unread};
 use ironfield_protocol::format::Format;
-use ironfield_protocol::{CellId, Digest, NodeId};
+use ironfield_protocol::{CellId, Digest};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
-/// While anybody reads the feed, one host of the cell lists its streams this often.
-const CHECK_EVERY: Duration = Duration::from_secs(65);
-
-const REVIEW_EVERY: Duration = Duration::from_millis(100);
+const REVIEW_EVERY: Duration = Duration::from_millis(200);
+const RETRY_AFTER: Duration = Duration::from_secs(2);
 const SAVE_EVERY: Duration = Duration::from_secs(1);
-const RETRY_AFTER: Duration = Duration::from_secs(5);
+const GATHER_EVERY: Duration = Duration::from_secs(5);
 
-/// How long a reader waits for a host's report, and for that of a host whose last call failed.
+/// How long a host's report is waited for.
 const PATIENCE: Duration = Duration::from_secs(2);
-const PATIENCE_WITH_SUSPECT: Duration = Duration::from_millis(100);
+
+/// How long a reader waits for a listing of the feed.
+const LOOK_TIME: Duration = Duration::from_secs(22);
 
 const HAS_MOVED: &str = "the archive has just moved";
 
@@ -38,6 +39,10 @@ pub type Backlog = BTreeMap<Stream, Option<Unread>>;
 pub struct Knowledge {
     state: Mutex<State>,
     news: watch::Sender<()>,
+    /// How many looks at the store have been asked for.
+    asked: watch::Sender<u64>,
+    /// How many had been when the last look began, and why that failed.
+    answered: watch::Sender<(u64, Option<String>)>,
     saved: SavedHeads,
 }
 
@@ -45,42 +50,23 @@ pub struct Knowledge {
 struct State {
     /// How often the archive had moved when this host last found it right.
     moves: u64,
-    /// The stream that this host is to write, and the one in which it began its last batch.
+    /// The stream that this host writes.
     stream: u64,
-    writing: u64,
     heads: Heads,
-    /// How far each stream is known to have been heard of in two zones or machines.
-    shared: Heads,
-    finished: FinishedStreams,
-    /// The streams that the last look at the whole feed found. Some services list a stream that is empty.
-    found: BTreeSet<Stream>,
-    /// How things stood before that look.
-    looked_in: Option<Situation>,
-    /// How often another look has been called for.
-    doubts: u64,
-    checked_at: Option<Instant>,
-}
-
-/// After any change in this, the bucket may have batches of which no host that counts has heard.
-#[derive(PartialEq)]
-struct Situation {
-    standing: Standing,
-    format: Format,
-    inherited: Vec<CellId>,
-    hosts: BTreeSet<(NodeId, bool, String, String)>,
-    doubts: u64,
+    /// The streams that have been listed since their writers left them, and so need not be listed again.
+    finished: BTreeSet<Stream>,
+    /// The cells whose streams have all been listed once.
+    looked_at: Vec<CellId>,
 }
 
 impl Knowledge {
-    pub fn new(home: &Home, moves: u64) -> Knowledge {
-        let (stream, (saved, heads)) = (crate::random(), SavedHeads::open(home, moves));
-        let state = State { moves, stream, writing: stream, heads, ..State::default() };
-        Knowledge { state: Mutex::new(state), news: Default::default(), saved }
-    }
-
-    fn file(&self) -> HeadsFile {
-        let state = self.state();
-        HeadsFile::new(state.moves, &state.heads)
+    pub fn new(store: &Store, home: &Home, moves: u64) -> Knowledge {
+        let (saved, HeadsFile { heads, anchor, .. }) = SavedHeads::open(home, moves);
+        store.proof.expected().anchor = anchor;
+        let heads = Heads(heads.into_iter().collect());
+        let state = State { moves, stream: crate::random(), heads, ..State::default() };
+        let (news, asked, answered) = Default::default();
+        Knowledge { state: Mutex::new(state), news, asked, answered, saved }
     }
 
     /// Forgets all and draws a new stream if the archive has moved, and returns whether it has.
@@ -88,8 +74,7 @@ impl Knowledge {
         let mut state = self.state();
         let has_moved = moves != state.moves;
         if has_moved {
-            let (stream, writing, doubts) = (crate::random(), state.writing, state.doubts + 1);
-            *state = State { moves, stream, writing, doubts, ..State::default() };
+            *state = State { moves, stream: crate::random(), ..State::default() };
         }
         has_moved
     }
@@ -98,81 +83,57 @@ impl Knowledge {
         self.state().stream
     }
 
-    pub fn note_writing(&self, stream: u64) {
-        self.state().writing = stream;
-    }
-
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder panics")
     }
 
-    /// Calls for another look at the whole feed.
+    /// Has the next look list every stream.
     pub fn doubt(&self) {
-        self.state().doubts += 1;
-    }
-
-    /// One of the batches that were stored last.
-    pub fn latest(&self) -> Option<(Stream, Head)> {
-        self.state()
-            .heads
-            .0
-            .iter()
-            .map(|(&stream, &head)| (stream, head))
-            .max_by_key(|it| it.1.unix_s)
+        self.state().finished.clear();
     }
 }
 
 impl Archive {
-    /// Takes another host's word that a batch is stored.
+    /// Takes a host's word that it has just stored a batch.
     pub fn hear_head(&self, stream: u64, head: Head) {
-        self.note_own_head(stream, head);
-        if !self.store.is_folder() {
-            self.note_shared((stream, self.store.cell), head);
+        if self.merge_heads([((stream, self.store.cell), head)]) {
+            let batch = Name::Batch { stream, number: head.newest };
+            self.store.proof.expected().anchor = Some(Anchor { batch, stored_unix_s: head.unix_s });
         }
     }
 
-    /// The same for a batch of which no other host need have heard.
-    pub(crate) fn note_own_head(&self, stream: u64, head: Head) {
-        if !self.store.is_folder() {
-            self.merge_heads(&mut self.feed.state(), [((stream, self.store.cell), head)]);
+    /// Returns whether any of them is news, and if so wakes the readers who wait.
+    fn merge_heads(&self, heads: impl IntoIterator<Item = (Stream, Head)>) -> bool {
+        let is_news = self.feed.state().heads.merge(heads);
+        if is_news {
+            self.feed.news.send_replace(());
         }
-        self.feed.news.send_replace(());
+        is_news
     }
 
-    fn merge_heads(&self, state: &mut State, heads: impl IntoIterator<Item = (Stream, Head)>) {
-        let knew_none = state.heads.0.is_empty();
-        state.heads.merge(heads);
-        if knew_none && !state.heads.0.is_empty() {
-            // Once the mark has been seen after a batch, it can be put back.
-            self.identity.wake.notify_one();
-        }
+    fn heads_file(&self) -> HeadsFile {
+        let (anchor, state) = (self.store.proof.expected().anchor, self.feed.state());
+        HeadsFile { moves: state.moves, heads: state.heads.0.clone().into_iter().collect(), anchor }
     }
 
     /// A failure is let pass: the data directory's disk may be full, and archiving is what frees it.
     pub(crate) async fn save_heads(&self) {
-        if !self.store.is_folder() {
-            self.feed.saved.save(|| self.feed.file()).await.ok();
-        }
+        self.feed.saved.save(|| self.heads_file()).await.ok();
     }
 
     /// A host saves its own head before it releases a match. This saves the others', in case their disks are lost.
     pub(crate) async fn keep_saving_heads(&self) {
-        while !self.store.is_folder() {
+        loop {
             sleep(SAVE_EVERY).await;
             self.save_heads().await;
         }
     }
 
-    /// Leaves the heads in the bucket, for the heir of this cell.
+    /// Leaves the heads in the store, for the heir of this cell.
     pub async fn bequeath_heads(&self, cell: &impl Cell) -> Result<()> {
-        if self.store.is_folder() || cell.format() < Format(3) {
-            return Ok(());
-        }
         // Every host replaces the same object.
-        let (_, reports) = self.gather_heads(cell).await?;
-        let has_heard_all = cell.keepers().iter().all(|it| reports.contains_key(&it.id));
-        ensure!(has_heard_all, "a host has yet to say where the feed ends");
-        self.store.leave_heads(&self.feed.file()).await
+        ensure!(self.gather_heads(cell).await, "a host has yet to say where the feed ends");
+        self.store.leave_heads(&self.heads_file()).await
     }
 
     /// It changes whenever this host hears of a batch.
@@ -181,19 +142,13 @@ impl Archive {
     }
 
     /// What to tell a host whose own heads have this digest.
-    pub fn report_heads(&self, cell: &impl Cell, theirs: Digest) -> HeadsReport {
-        let State { moves, writing, checked_at, .. } = *self.feed.state();
+    pub fn report_heads(&self, theirs: Digest) -> HeadsReport {
+        let State { moves, stream, .. } = *self.feed.state();
         let heads = self.unexpired_heads();
         // The asker may have heard of a move that this host has yet to follow.
-        let are_stale = *self.store.standing() == Standing::Doubted;
-        let are_stale = are_stale || moves != self.identity.moves();
-        HeadsReport {
-            heads: if are_stale || heads.digest() == theirs { Heads::default() } else { heads },
-            writing: (writing, self.store.cell),
-            // A host of format 1 tells nobody what it writes.
-            has_looked: cell.format() >= Format(2) && self.has_looked_in(&self.situation(cell)),
-            has_checked_lately: checked_at.is_some_and(|at| at.elapsed() < CHECK_EVERY),
-        }
+        let are_stale = !self.store.is_confirmed() || moves != self.identity.moves();
+        let heads = if are_stale || heads.digest() == theirs { Heads::default() } else { heads };
+        HeadsReport::new(heads, (stream, self.store.cell))
     }
 
     /// Hosts pass on only these, or they would never be rid of a stream.
@@ -203,59 +158,52 @@ impl Archive {
         heads
     }
 
-    /// The batches of `cells` in the bucket, from `cursor` on.
-    pub async fn backlog_in_bucket(
-        &self,
-        cell: &impl Cell,
-        cells: &[CellId],
-        cursor: &Positions,
-    ) -> Result<Backlog> {
-        self.store.reach_own()?;
-        let (reliable, reports) = self.gather_heads(cell).await?;
-        let untold = self.untold_streams(cell, cells, &reliable, &reports).await?;
-        self.backlog(cells, cursor, reliable, untold).await
+    /// Makes up for the batches that this host was not told of, as when it was down.
+    pub(crate) async fn keep_gathering_heads(&self, cell: &impl Cell) {
+        loop {
+            let has_heard_all = self.store.is_confirmed() && self.gather_heads(cell).await;
+            sleep(if has_heard_all { GATHER_EVERY } else { RETRY_AFTER }).await;
+        }
     }
 
-    /// The same, as far as this host has been told.
-    pub(crate) async fn known_backlog(
-        &self,
-        cells: &[CellId],
-        cursor: &Positions,
-    ) -> Result<Backlog> {
-        self.backlog(cells, cursor, Reliable::All, BTreeSet::new()).await
+    /// Takes in the heads that the other hosts know, and returns whether they all answered.
+    async fn gather_heads(&self, cell: &impl Cell) -> bool {
+        let moves = self.feed.state().moves;
+        let digest = self.unexpired_heads().digest();
+        let ask = async |host| {
+            let report = timeout(PATIENCE, cell.heads(host, digest)).await.ok()?.ok()?;
+            (self.feed.state().moves == moves).then_some(())?;
+            Some(self.merge_heads(report.heads.0))
+        };
+        let others = cell.keepers().into_iter().map(|it| it.id).filter(|&it| it != cell.me());
+        join_all(others.map(ask)).await.iter().all(Option::is_some)
     }
 
-    async fn backlog(
-        &self,
-        cells: &[CellId],
-        cursor: &Positions,
-        reliable: Reliable,
-        mut to_list: BTreeSet<Stream>,
-    ) -> Result<Backlog> {
+    /// The batches of `cells` from `cursor` on, as far as this host has heard. After a [look](Self::look_at_feed), that
+    /// is all that the store had before.
+    pub async fn backlog(&self, cells: &[CellId], cursor: &Positions) -> Result<Backlog> {
+        self.store.ensure_is_confirmed()?;
         let mut heads = self.feed.state().heads.clone();
         heads.0.retain(|(_, owner), _| cells.contains(owner));
-        let (mut backlog, next_in) =
-            (Backlog::new(), |(stream, _): Stream| cursor.get(&stream).copied().unwrap_or(0));
+        let (mut backlog, mut to_list) = (Backlog::new(), Vec::new());
+        let next_in = |(stream, _): Stream| cursor.get(&stream).copied().unwrap_or(0);
         for (&stream, head) in &heads.0 {
             let known = head.batches_from(next_in(stream), PAGE_EVENTS);
-            let known = known.filter(|it| it.is_empty() || !self.has_batch_expired(head.unix_s));
-            match known.filter(|_| reliable.includes(stream)) {
-                None => to_list.extend([stream]),
+            match known.filter(|it| it.is_empty() || !self.has_batch_expired(head.unix_s)) {
+                None => to_list.push(stream),
                 known => backlog.extend([(stream, known)]),
             }
         }
         // The order is random, so that streams which are held up do not starve the others.
-        let mut to_list = Vec::from_iter(to_list);
         fastrand::shuffle(&mut to_list);
         let later = to_list.split_off(heads.enough_for_a_page(&to_list, cursor));
         backlog.extend(later.into_iter().map(|stream| (stream, None)));
-        for (stream, numbers) in self.store.next_batches_of(to_list, cursor, PAGE_EVENTS).await? {
+        for (stream, numbers) in self.store.next_batches(to_list, cursor, PAGE_EVENTS).await? {
             let mut unread: Option<Unread> =
                 numbers.map(|numbers| numbers.into_iter().map(|it| (it, None)).collect());
             // A stream's last batch is missed too, though no other names it.
-            if let Some(unread) = unread.as_mut().filter(|it| it.is_empty())
-                && let Some(head) = heads.0.get(&stream).filter(|it| it.newest >= next_in(stream))
-            {
+            if let Some(unread) = unread.as_mut().filter(|it| it.is_empty()) {
+                let head = heads.0[&stream];
                 unread.insert(head.newest, Some(head.unix_s));
             }
             backlog.insert(stream, unread);
@@ -263,132 +211,76 @@ impl Archive {
         Ok(backlog)
     }
 
-    /// Takes in the heads that the other hosts know.
-    async fn gather_heads(
-        &self,
-        cell: &impl Cell,
-    ) -> Result<(Reliable, BTreeMap<NodeId, HeadsReport>)> {
-        let moves = self.feed.state().moves;
-        let (before, keepers) = (self.feed.state().heads.clone(), cell.keepers());
-        let digest = self.unexpired_heads().digest();
-        let ask = async |host: &crate::Keeper| {
-            let patience = if host.is_suspect { PATIENCE_WITH_SUSPECT } else { PATIENCE };
-            Some((host.id, timeout(patience, cell.heads(host.id, digest)).await.ok()?.ok()?))
-        };
-        let others = keepers.iter().filter(|it| it.id != cell.me());
-        let (reports, unlisted) = tokio::join!(join_all(others.map(ask)), cell.unlisted());
-        let mut reports = BTreeMap::from_iter(reports.into_iter().flatten());
-        let own = self.report_heads(cell, digest);
-        let may_rely = own.has_looked && unlisted.is_empty();
-        reports.insert(cell.me(), own);
-        let hearers = sharing::own_hearers(cell);
-        let mut state = self.feed.state();
-        ensure!(state.moves == moves, HAS_MOVED);
-        for report in hearers.iter().filter_map(|host| reports.get(host)) {
-            state.shared.merge(report.heads.0.clone());
-        }
-        let heads = reports.values_mut().flat_map(|it| std::mem::take(&mut it.heads.0));
-        self.merge_heads(&mut state, heads);
-        let reliable = may_rely.then(|| state.finished.weigh(keepers, &before, &reports));
-        Ok((reliable.unwrap_or(Reliable::Only(BTreeSet::new())), reports))
+    /// Whether this run has listed every stream of these cells, so that its hints leave none out.
+    pub fn has_looked_at(&self, cells: &[CellId]) -> bool {
+        cells.iter().all(|it| self.feed.state().looked_at.contains(it))
     }
 
-    /// The streams in the bucket that have no head here. It looks only if there is reason to, or it is time.
-    async fn untold_streams(
-        &self,
-        cell: &impl Cell,
-        cells: &[CellId],
-        reliable: &Reliable,
-        reports: &BTreeMap<NodeId, HeadsReport>,
-    ) -> Result<BTreeSet<Stream>> {
-        let own = self.store.cell;
-        if !reports[&cell.me()].has_looked {
-            let bequeathed = self.bequeathed_heads(cells).await?;
-            self.merge_heads(&mut self.feed.state(), bequeathed);
-            return self.store.streams_of(cells).await;
-        }
-        let is_checked = reports.values().any(|it| it.has_checked_lately);
-        if !cells.contains(&own) || is_checked && *reliable == Reliable::All {
-            return Ok(BTreeSet::new());
-        }
-        self.feed.state().checked_at = Some(Instant::now());
-        let mut streams = self.store.list_streams(own).await?;
-        // Unless the hosts know of every batch, this listing decides where the feed ends.
-        let is_sound = *reliable == Reliable::All || self.store.is_in_place().await?;
-        ensure!(is_sound, "the archive is not in its place");
-        let mut state = self.feed.state();
-        streams.retain(|it| !state.heads.0.contains_key(it) && !state.found.contains(it));
-        streams.retain(|stream| reports.values().all(|it| it.writing != *stream));
-        state.doubts += u64::from(!streams.is_empty());
-        Ok(streams)
-    }
-
-    fn situation(&self, cell: &impl Cell) -> Situation {
-        let hosts =
-            cell.keepers().into_iter().map(|it| (it.id, it.is_leaving, it.machine, it.zone));
-        let standing = self.store.standing().clone();
-        let (format, inherited) = (cell.format(), cell.inherited());
-        Situation {
-            standing,
-            format,
-            inherited,
-            hosts: hosts.collect(),
-            doubts: self.feed.state().doubts,
-        }
-    }
-
-    fn has_looked_in(&self, situation: &Situation) -> bool {
-        self.feed.state().looked_in.as_ref() == Some(situation)
+    /// Learns where every stream ends, from a listing that begins after this call. Callers that wait together share one.
+    pub async fn look_at_feed(&self) -> Result<()> {
+        let mut ticket = 0;
+        self.feed.asked.send_modify(|asked| (*asked, ticket) = (*asked + 1, *asked + 1));
+        let mut answered = self.feed.answered.subscribe();
+        let answer = timeout(LOOK_TIME, answered.wait_for(|it| it.0 >= ticket)).await;
+        let failure = answer.context("there was no time to list all of the feed")??.1.clone();
+        failure.map_or(Ok(()), |cause| Err(anyhow!(cause)))
     }
 
     pub(crate) async fn keep_looking_at_feed(&self, cell: &impl Cell) {
-        while !self.store.is_folder() {
-            sleep(REVIEW_EVERY).await;
-            let situation = self.situation(cell);
-            if self.store.reach_own().is_ok() && !self.has_looked_in(&situation) {
+        let mut asked = self.feed.asked.subscribe();
+        loop {
+            let (ticket, mut gap) = (*asked.borrow_and_update(), REVIEW_EVERY);
+            let is_first = self.store.is_confirmed() && !self.has_looked_at(&self.cells(cell));
+            if is_first {
                 // Only the other hosts know of a stream's last batch that has vanished, and they may restart next.
-                self.gather_heads(cell).await.ok();
-                match self.look_at_feed(cell).await {
-                    Ok(()) => self.feed.state().looked_in = Some(situation),
-                    Err(_) => sleep(RETRY_AFTER).await,
-                }
-                // This host can then give out all that it has found, even if it is later left alone.
-                self.share_heads(cell, self.unexpired_heads().0.into_keys().collect()).await;
+                self.gather_heads(cell).await;
             }
+            if is_first || ticket > self.feed.answered.borrow().0 {
+                let failure = self.list_heads(cell).await.err();
+                gap = failure.as_ref().map_or(gap, |_| RETRY_AFTER);
+                self.feed.answered.send_replace((ticket, failure.as_ref().map(cause_of)));
+            }
+            timeout(gap, asked.changed()).await.ok();
         }
     }
 
-    /// A cursor that has passed all that is in the bucket now.
-    pub(crate) async fn end_of_feed(&self, cell: &impl Cell) -> Result<Positions> {
-        self.look_at_feed(cell).await?;
+    /// A cursor that has passed all that is in the store now.
+    pub(crate) async fn end_of_feed(&self) -> Result<Positions> {
+        self.look_at_feed().await?;
         Ok(self.feed.state().heads.0.iter().map(|(it, head)| (it.0, head.newest + 1)).collect())
     }
 
-    /// The heads that these retired cells have left, but for those that have expired.
-    async fn bequeathed_heads(&self, cells: &[CellId]) -> Result<Vec<(Stream, Head)>> {
-        let mut heads = Vec::new();
-        for &cell in cells.iter().filter(|&&it| it != self.store.cell) {
-            heads.extend(self.store.heads_left_by(cell).await?.heads);
+    /// Lists the end of every stream that may have grown.
+    async fn list_heads(&self, cell: &impl Cell) -> Result<()> {
+        self.store.ensure_is_confirmed()?;
+        let (moves, cells, own) = (self.feed.state().moves, self.cells(cell), self.store.cell);
+        // A host of format 3 writes batches without checking in.
+        let do_all_check_in = cell.format() >= Format(4);
+        // In this order, a listed stream that no check-in names has been left for good.
+        let streams = self.store.streams_of(&cells).await?;
+        let runs = self.store.check_ins(own).await?.into_iter().filter_map(|it| it.run);
+        let written = BTreeSet::from_iter(runs.map(|run| run.stream));
+        let mut finished = streams.clone();
+        finished.retain(|(it, owner)| *owner != own || do_all_check_in && !written.contains(it));
+        let to_list = &streams - &(&finished & &self.feed.state().finished);
+        let mut heads = self.store.heads_of(to_list.clone()).await?;
+        for &retired in cells.iter().filter(|&&it| it != own && !self.has_looked_at(&[it])) {
+            let left = self.store.heads_left_by(retired).await?.heads.into_iter();
+            heads.merge(left.filter(|(_, head)| !self.has_batch_expired(head.unix_s)));
         }
-        heads.retain(|(_, head)| !self.has_batch_expired(head.unix_s));
-        Ok(heads)
-    }
-
-    /// Lists the end of every stream.
-    async fn look_at_feed(&self, cell: &impl Cell) -> Result<()> {
-        let moves = self.feed.state().moves;
-        let streams = self.store.streams_of(&self.cells(cell)).await?;
-        let mut heads = self.store.heads_of(&streams).await?;
-        heads.merge(self.bequeathed_heads(&cell.inherited()).await?);
+        self.store.ensure_in_place().await?;
         let mut gone = self.feed.state().heads.0.clone();
-        gone.retain(|it, head| !heads.0.contains_key(it) && self.has_batch_expired(head.unix_s));
-        let mut state = self.feed.state();
-        ensure!(state.moves == moves, HAS_MOVED);
-        state.heads.0.retain(|stream, head| gone.get(stream) != Some(head));
-        self.merge_heads(&mut state, heads.0);
-        state.shared.0.retain(|stream, _| !gone.contains_key(stream));
-        state.found = streams;
-        self.feed.news.send_replace(());
+        gone.retain(|it, head| {
+            let is_empty = !streams.contains(it) || to_list.contains(it);
+            is_empty && !heads.0.contains_key(it) && self.has_batch_expired(head.unix_s)
+        });
+        {
+            let mut state = self.feed.state();
+            ensure!(state.moves == moves, HAS_MOVED);
+            state.heads.0.retain(|stream, head| gone.get(stream) != Some(head));
+            (state.finished, state.looked_at) = (finished, cells);
+        }
+        self.merge_heads(heads.0);
         Ok(())
     }
 }

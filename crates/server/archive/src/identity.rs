@@ -1,54 +1,34 @@
-//! Makes sure that every host uses its cell's own archive, and no other.
+//! Makes sure that every host uses its cell's own store, and no other.
 //!
-//! A mistyped prefix, or a volume that is not mounted, looks like an archive that is empty. So an
-//! archive holds a *mark*, and each host records its cell's place and mark in its data directory.
-//! Hosts ask each other what they find and have recorded. One whose store is not the recorded archive
-//! stores, expires and denies nothing, until that is mended or an operator accepts the move.
+//! A store holds a *mark*, and each host records its cell's URL and mark in its data directory. Hosts ask each other what
+//! they find and have recorded. One whose store is not the recorded one, or has [lost writes](crate::store), stores,
+//! expires and denies nothing until that is mended or an operator runs `accept-archive`.
 //!
-//! A copy of a bucket has its mark too. So a host that reaches the bucket by an endpoint which it has not
-//! used before leaves a *token* there, and is let in only if a host that has the right bucket sees it. A
-//! copy of a folder is told apart by its [stamp](crate::stamp), and then counts as an empty one.
+//! A copy of a store has its mark too. So a host that reaches the store by an endpoint which it has not used before
+//! leaves a *token* there, and is let in only if a host that has the right store sees it.
 
-mod absence;
 mod acceptance;
-mod backups;
-mod exposure;
 mod failures;
-mod news;
-mod renewal;
-mod restores;
-mod retention;
-mod roster;
+mod messages;
+mod moves;
+mod upkeep;
 mod verdict;
-mod zones;
 
-pub use acceptance::OldDisk;
-pub use backups::Comparers;
-pub use news::News;
-pub use roster::{Roster, Stage, Versions};
-pub use verdict::Whereabouts;
+pub use messages::{Inquiry, News, Whereabouts};
 
-use crate::folder::Folder;
-use crate::store::{FOLDERS, Standing};
-use crate::{Archive, Cell, Keeper, Lookup, Result, Store, blocking, checksum};
-use absence::Absence;
-use exposure::{Checkers, have_checked_each_other};
+use crate::store::Standing;
+use crate::{Archive, Cell, Lookup, Result, Store, blocking, files};
 use failures::Failures;
 use futures_util::future::join_all;
 use ironfield_protocol::NodeId;
-use restores::Restore;
-use retention::Retentions;
-use roster::History;
+use messages::Record;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::io;
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
-use tokio::sync::Notify;
-use tokio::time::timeout;
-use verdict::{Record, Setting, Verdict, judge};
+use tokio::time::{sleep, timeout};
+use verdict::{Setting, Verdict, judge};
 
 const RECORD_FILE: &str = "archive-id";
 
@@ -67,19 +47,8 @@ pub struct Home {
     pub cluster: String,
     /// The host's data directory.
     pub data: PathBuf,
-    /// The free space that the host keeps for its matches, and that neither repair nor downloads may take.
+    /// The free space that the host keeps for its matches, and that downloads may not take.
     pub reserve_bytes: u64,
-}
-
-/// What one host asks another.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Inquiry {
-    /// A bucket charges for each request, so its mark is read again only if that is asked for.
-    afresh: bool,
-    /// The asker has just left this in its bucket.
-    token: Option<u64>,
-    record: Option<Record>,
-    roster: Roster,
 }
 
 pub struct Identity {
@@ -87,12 +56,8 @@ pub struct Identity {
     state: Mutex<State>,
     /// Held while the record is written, so that an older one never replaces a newer.
     saving: tokio::sync::Mutex<()>,
-    /// How many reminders this run has left. A record clears none that is newer than itself.
-    reminders: Arc<Mutex<u64>>,
-    /// Held while the others are asked for news, so that readers share one round of that.
-    asked: tokio::sync::Mutex<Option<news::Asked>>,
-    /// Begins the next round at once.
-    pub wake: Notify,
+    /// Held while the others are asked about a move, so that readers share one round of that.
+    asked: tokio::sync::Mutex<Option<moves::Asked>>,
 }
 
 /// The contents of the record's file.
@@ -101,113 +66,74 @@ struct Saved {
     #[serde(flatten)]
     record: Record,
     right_at: Option<u64>,
-    /// By which endpoint it then reached the bucket, if that was recorded.
+    /// By which endpoint it then reached the store, if that was recorded.
     endpoint: Option<String>,
     #[serde(default)]
-    roster: Roster,
-    #[serde(default)]
     feed_expired_before: u64,
-    comparers: Comparers,
-    restore: Option<Restore>,
+    #[serde(default)]
+    tally: Tally,
+    /// Format 3 cannot read the file without this.
+    #[serde(skip_deserializing)]
+    comparers: messages::Comparers,
 }
 
+/// The [check-in](crate::store::CheckIn) that the store acknowledged last.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Tally {
+    disk: u64,
+    serial: u64,
+}
+
+impl Default for Tally {
+    fn default() -> Tally {
+        Tally { disk: crate::random(), serial: 0 }
+    }
+}
+
+#[derive(Default)]
 struct State {
     own: Whereabouts,
     /// What the data directory has.
     saved: Option<Saved>,
-    /// The roster, with what has yet to be saved.
-    roster: Roster,
-    retentions: Retentions,
+    tally: Tally,
+    /// How long each host that has answered this run would keep replays.
+    retentions: BTreeMap<NodeId, Option<Duration>>,
     problem: Option<String>,
     failures: Failures,
-    /// Whether this process has looked in the archive for an earlier founding of its cell.
+    /// Whether this process has looked in the store for an earlier founding of its cell.
     has_checked_founding: bool,
-    /// Whether the store may have no record of the present one.
-    owes_founding: bool,
-    renewal: renewal::Renewal,
-    absence: Absence,
-    /// Whether the folder has the cell's mark, and counts as having none since it is not the last that was written to.
-    is_earlier_copy: bool,
-    /// The id of a folder that held no object at that stage.
-    empty_at: Option<(u64, Stage)>,
-    comparers: Comparers,
-    /// The hosts that have told this run how far its disk had come.
-    checked_by: BTreeSet<NodeId>,
-    began_with_record: bool,
+    is_removed: bool,
     /// When this run began, until other hosts have had their say on the record that it began with.
     unconfirmed_since: Option<Instant>,
-    is_restored_in_this_run: bool,
-    /// Whether this run has found that an order gave up the host's folders, and that it had had none since.
-    has_begun_life: bool,
-    /// Since when the other hosts have made up for the restore.
-    made_up_at: Option<Instant>,
-    /// Whether this run has come upon a folder that the host used before it lost its count.
-    has_met_used_folder: bool,
 }
 
 impl Identity {
     /// Reads the data directory, and so may block.
     pub fn new(store: &Store, home: Home, retention: Option<Duration>) -> Identity {
-        *store.standing() = Standing::Doubted;
+        store.proof.expected().standing = Standing::Doubted;
         // A record that is damaged is learnt again from the other hosts.
-        let saved = fs::read(home.data.join(RECORD_FILE)).ok();
-        let saved: Option<Saved> = saved.and_then(|file| checksum::decode_checked(&file));
-        let (place, record) = (store.place_name.clone(), saved.clone().map(|it| it.record));
-        let right_at = saved
-            .as_ref()
-            .filter(|it| it.endpoint.as_ref().is_none_or(|it| it == store.endpoint()));
-        let right_at = right_at.and_then(|it| it.right_at);
-        let roster = saved.as_ref().map(|it| it.roster.clone()).unwrap_or_default();
+        let saved = files::load::<Saved>(&home.data.join(RECORD_FILE));
+        let has_endpoint =
+            |it: &&Saved| it.endpoint.as_ref().is_none_or(|it| it == store.endpoint());
         let own = Whereabouts {
-            place,
-            mark: Lookup::Unreadable,
-            folder: None,
-            record,
-            right_at,
+            place: store.place.clone(),
+            record: saved.clone().map(|it| it.record),
+            right_at: saved.as_ref().filter(has_endpoint).and_then(|it| it.right_at),
             retention,
-            retentions: Retentions::default(),
             feed_expired_before: saved.as_ref().map_or(0, |it| it.feed_expired_before),
-            sees_token: false,
             episode: crate::random(),
-            history: History::Unwitnessed,
-            may_have_last_copies: false,
-            is_beside_lost_host: false,
-            is_beside_old_disk: false,
-            comparers: Comparers::All,
-            checkers: Checkers::All,
-            restore: backups::recall_restore(&home.data, saved.as_ref().and_then(|it| it.restore))
-                .filter(|_| store.is_folder()),
-            awaits_order: false,
-            roster: roster.clone(),
-            is_covered: false,
+            ..Whereabouts::default()
         };
-        let problem = Some(IS_CHECKING.into());
-        // Without a record, nothing shows that the folder is not an earlier copy. So it counts as old, unless it proves new here.
-        let comparers = saved.as_ref().map_or(Comparers::unrecorded(), |it| it.comparers.clone());
         let state = State {
-            comparers: backups::recall(&home.data, comparers),
-            checked_by: BTreeSet::new(),
-            began_with_record: saved.is_some(),
-            unconfirmed_since: (saved.is_some() && !store.is_folder()).then(Instant::now),
-            is_restored_in_this_run: false,
-            has_begun_life: false,
-            made_up_at: None,
-            has_met_used_folder: false,
             own,
+            tally: saved.as_ref().map(|it| it.tally).unwrap_or_default(),
+            problem: Some(IS_CHECKING.into()),
+            unconfirmed_since: saved.is_some().then(Instant::now),
             saved,
-            roster,
-            retentions: Retentions::default(),
-            problem,
-            failures: Failures::default(),
-            is_earlier_copy: false,
-            has_checked_founding: false,
-            owes_founding: true,
-            renewal: Default::default(),
-            absence: Absence::default(),
-            empty_at: None,
+            ..State::default()
         };
-        let (saving, reminders, asked, wake) = Default::default();
-        Identity { home, state: Mutex::new(state), saving, reminders, asked, wake }
+        let (saving, asked) = Default::default();
+        Identity { home, state: Mutex::new(state), saving, asked }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -216,6 +142,9 @@ impl Identity {
 
     pub fn problem(&self) -> Option<String> {
         let state = self.state();
+        if state.is_removed {
+            return Some("has been removed from its cell, and takes no match. Stop it".into());
+        }
         let problem = state.problem.as_ref()?;
         Some(match &state.failures.cause {
             Some(cause) => format!("{problem}. The archive's last error: {cause}"),
@@ -223,47 +152,14 @@ impl Identity {
         })
     }
 
-    pub fn is_recorded_as_folders(&self) -> bool {
-        self.state().own.record.as_ref().is_some_and(|record| record.place == FOLDERS)
-    }
-
     /// How often the archive has moved.
     pub fn moves(&self) -> u64 {
         self.state().own.record.as_ref().map_or(0, |record| record.moves)
     }
 
-    pub fn stage(&self, me: NodeId) -> Stage {
-        self.state().roster.stage(me)
-    }
-
-    /// Whether this host has yet to hear of a folder of `host` that may have last copies. If so, it asks at once.
-    pub fn lacks_folder_of(&self, host: NodeId) -> bool {
-        let is_lacking = self.state().roster.lacks_folder_of(host);
-        if is_lacking {
-            self.wake.notify_one();
-        }
-        is_lacking
-    }
-
-    /// Whether that folder would be missed, even after a restart of this host.
-    pub fn has_saved_folder_of(&self, host: NodeId) -> bool {
-        !self.lacks_folder_of(host) && !self.state().own.roster.lacks_folder_of(host)
-    }
-
-    /// Notes that all of this host's objects were on others too, at that stage.
-    pub fn note_copied(&self, me: NodeId, stage: Stage) {
-        if self.state().roster.note_copied(me, stage) {
-            self.wake.notify_one();
-        }
-    }
-
-    pub fn unread_move(&self) -> Option<u64> {
-        self.state().roster.unread_move()
-    }
-
-    pub fn note_read_back(&self, moves: u64) {
-        self.state().roster.note_read_back(moves);
-        self.wake.notify_one();
+    /// The retention that `host` last told this one, if it has answered.
+    pub fn retention_told_by(&self, host: NodeId) -> Option<Option<Duration>> {
+        self.state().retentions.get(&host).copied()
     }
 
     pub fn feed_expired_before(&self) -> u64 {
@@ -272,323 +168,168 @@ impl Identity {
 
     pub fn note_feed_expired_before(&self, unix_s: u64) {
         let known = &mut self.state().own.feed_expired_before;
-        if unix_s > *known {
-            *known = unix_s;
-            self.wake.notify_one();
-        }
+        *known = unix_s.max(*known);
     }
 }
 
 impl Archive {
-    /// Whether this host has told its cell of any earlier founding that the archive shows.
+    /// Whether this host has told its cell of any earlier founding that the store shows.
     pub fn has_checked_founding(&self) -> bool {
         self.identity.state().has_checked_founding
     }
 
-    /// What to tell a host of format 1 that asks for this folder's versions of some matches.
-    pub fn versions(&self) -> Versions {
-        let is_in_use = self.store.reach_own().is_ok();
-        self.identity.state().roster.versions(self.store.host, is_in_use)
-    }
-
-    /// Whether a loss or a move may have left `host` with the only copy of an object.
-    pub fn may_have_last_copies(&self, host: NodeId) -> bool {
-        self.store.is_folder() && self.identity.state().roster.may_have_last_copies(host)
-    }
-
-    /// What is known of the hosts' folders at this moment.
-    pub fn roster(&self) -> Roster {
-        self.identity.state().roster.clone()
-    }
-
     /// Where this host keeps the archive.
-    pub async fn whereabouts(
-        &self,
-        Inquiry { afresh, token, record, roster }: Inquiry,
-    ) -> Whereabouts {
-        self.take_in(record, &roster);
-        if afresh || self.store.is_folder() {
-            self.look_at_store().await;
+    pub async fn whereabouts(&self, inquiry: Inquiry) -> Whereabouts {
+        self.take_in(inquiry.record);
+        if inquiry.afresh {
+            self.read_mark().await;
         }
-        let sees_token = self.store.has_token(token).await;
-        let state = self.identity.state();
-        let (comparers, checkers) = (state.comparers.clone(), state.checkers());
-        let retentions = state.retentions.clone();
-        Whereabouts { sees_token, comparers, checkers, retentions, ..state.own.clone() }
+        let sees_token = self.store.has_token(inquiry.token).await;
+        let mut own = Whereabouts { sees_token, ..self.identity.state().own.clone() };
+        // An operator's order may come before this host's next round.
+        if inquiry.afresh && self.store.is_confirmed() {
+            own.awaits_order = self.store.is_in_place().await.is_ok_and(|it| !it);
+        }
+        own
     }
 
-    async fn look_at_store(&self) {
-        let is_unrecorded = self.identity.state().saved.is_none();
-        let look = async {
-            let before = self.store.in_folder(Folder::volume).await.ok();
-            let mark = self.read_renewed_mark().await?;
-            let needs_id = mark.is_none() && self.store.is_folder();
-            let id = if needs_id { self.store.in_folder(Folder::id).await.ok() } else { None };
-            // If the volume goes in between, it is the one that had the mark.
-            let volume =
-                if needs_id { self.store.in_folder(Folder::volume).await.ok() } else { before };
-            let is_new_here =
-                is_unrecorded && self.store.in_folder(Folder::is_unstamped).await.unwrap_or(false);
-            let is_earlier_copy = needs_id && self.store.in_folder(Folder::is_marked).await?;
-            anyhow::Ok((mark, id, volume, is_new_here, is_earlier_copy))
+    pub fn news(&self) -> News {
+        News::of(self.identity.state().own.record.clone())
+    }
+
+    async fn read_mark(&self) {
+        let moves = self.identity.moves();
+        let mark = match self.attempt(self.store.read_mark()).await {
+            Some(mark) => mark.map_or(Lookup::Absent, Lookup::Found),
+            None => Lookup::Unreadable,
         };
-        let found = self.attempt(look).await;
-        let state = &mut *self.identity.state();
-        let Some((mark, id, volume, is_new_here, is_earlier_copy)) = found else {
-            return state.own.mark = Lookup::Unreadable;
-        };
-        state.is_earlier_copy = is_earlier_copy;
-        let State { own, roster, absence, comparers, has_met_used_folder, has_begun_life, .. } =
-            state;
-        if self.store.has_inherited_stamp() && !std::mem::replace(has_met_used_folder, true) {
-            // Its volume may have been mounted late, after the empty mount point had passed for new.
-            *comparers = Comparers::unrecorded();
-            self.monitor.renew_epoch();
-        } else if is_new_here && !*has_met_used_folder {
-            *comparers = Comparers::All;
+        // The store has been given a new mark meanwhile.
+        if moves != self.identity.moves() {
+            return;
         }
-        if volume.is_some_and(|it| absence.note(it, mark.as_deref() == Some(FOLDERS))) {
-            // Copies may have gone under the mount point, in an absence too short for the canary.
-            self.monitor.renew_epoch();
-        }
-        if id.is_some() && id != own.folder {
-            // It was another folder that has been filled, and the canary may not have shown that yet.
-            self.monitor.renew_epoch();
-        }
-        if mark.is_some() && own.mark == Lookup::Absent {
+        let own = &mut self.identity.state().own;
+        if matches!(mark, Lookup::Found(_)) && own.mark == Lookup::Absent {
             own.episode = crate::random();
         }
-        (own.mark, own.folder) = (mark.map_or(Lookup::Absent, Lookup::Found), id);
-        *has_begun_life |= roster.has_no_folder(self.store.host);
-        // A backup goes by the number of its restore, which shows whether the host had a folder before it.
-        let known_as =
-            if own.mark == Lookup::Absent { id } else { own.restore.map(|it| it.number) };
-        if self.store.is_folder() && roster.note(self.store.host, known_as) {
-            self.identity.wake.notify_one();
-        }
-        if matches!(own.history, History::New(_)) && roster.only_folder(self.store.host).is_none() {
-            own.history = History::Used;
-        }
+        own.mark = mark;
     }
 
     pub(crate) async fn keep_identifying(&self, cell: &impl Cell) {
         let mut gap = DOUBT_GAP_MIN;
         loop {
             self.identify(cell).await;
-            let is_restored = self.identity.state().own.restore.is_some();
-            if is_restored || !matches!(*self.store.standing(), Standing::Confirmed(_)) {
-                tokio::time::sleep(gap).await;
-                gap = DOUBT_GAP_MAX.min(gap * 5 / 4);
-            } else {
-                gap = DOUBT_GAP_MIN;
-                timeout(ROUND_GAP, self.identity.wake.notified()).await.ok();
+            if let Err(error) = self.save_record().await {
+                tracing::warn!(%error, "cannot record which archive the cell uses");
             }
+            sleep(DOUBT_GAP_MIN).await;
+            let is_settled =
+                self.store.is_confirmed() && self.store.proof.expected().check_in.is_some();
+            gap = if is_settled { DOUBT_GAP_MIN } else { DOUBT_GAP_MAX.min(gap * 5 / 4) };
+            let rest = if is_settled { ROUND_GAP } else { gap };
+            timeout(rest, self.store.proof.review.notified()).await.ok();
         }
     }
 
     /// What each of the other hosts says, if it answers.
-    async fn inquire(&self, cell: &impl Cell) -> BTreeMap<NodeId, Whereabouts> {
-        let needs_proof = self.identity.state().own.needs_proof(&self.identity.home.cluster);
-        let token =
-            if needs_proof { self.attempt(self.store.post_token()).await.flatten() } else { None };
-        let inquiry = {
-            let state = self.identity.state();
-            Inquiry {
-                afresh: false,
-                token,
-                record: state.own.record.clone(),
-                roster: state.roster.clone(),
-            }
-        };
+    async fn inquire(&self, cell: &impl Cell, token: Option<u64>) -> BTreeMap<NodeId, Whereabouts> {
+        let record = self.identity.state().own.record.clone();
+        let inquiry = Inquiry { token, record, ..Inquiry::default() };
         let patience = if token.is_some() { MARK_TIMEOUT } else { ANSWER_TIMEOUT };
         let ask = async |host| {
-            Some((
-                host,
-                timeout(patience, cell.whereabouts(host, inquiry.clone())).await.ok()?.ok()?,
-            ))
+            let answer = timeout(patience, cell.whereabouts(host, inquiry.clone())).await;
+            Some((host, answer.ok()?.ok()?))
         };
         let others = cell.keepers().into_iter().map(|it| it.id).filter(|&id| id != cell.me());
-        let answers = join_all(others.map(ask)).await;
-        timeout(MARK_TIMEOUT, self.store.withdraw_token(token)).await.ok();
-        answers.into_iter().flatten().collect()
+        join_all(others.map(ask)).await.into_iter().flatten().collect()
     }
 
-    /// If this host cannot read the bucket, the others' word that they can may be from before an outage.
-    async fn confirm_others_reach_bucket(
+    /// The same, with a token if this host has yet to show that its store is no copy.
+    async fn inquire_with_proof(&self, cell: &impl Cell) -> BTreeMap<NodeId, Whereabouts> {
+        let needs_proof = self.identity.state().own.needs_proof(&self.identity.home.cluster);
+        let token = if needs_proof { self.attempt(self.store.post_token()).await } else { None };
+        let answers = self.inquire(cell, token).await;
+        timeout(MARK_TIMEOUT, self.store.withdraw_token(token)).await.ok();
+        answers
+    }
+
+    /// Whether some other host can read the store now. Their word that they can may be from before an outage.
+    async fn is_in_reach_of_others(
         &self,
         cell: &impl Cell,
-        hosts: &mut BTreeMap<NodeId, Whereabouts>,
-    ) {
-        if self.store.is_folder() || self.identity.state().own.mark != Lookup::Unreadable {
-            return;
-        }
-        let in_reach = hosts.iter().filter(|(_, it)| it.mark != Lookup::Unreadable);
-        let Some(host) = fastrand::choice(Vec::from_iter(in_reach.map(|it| *it.0))) else { return };
+        others: &BTreeMap<NodeId, Whereabouts>,
+    ) -> bool {
+        let in_reach = others.iter().filter(|(_, it)| it.mark != Lookup::Unreadable);
+        let Some(host) = fastrand::choice(Vec::from_iter(in_reach.map(|it| *it.0))) else {
+            return false;
+        };
         let answer = cell.whereabouts(host, Inquiry { afresh: true, ..Inquiry::default() });
-        if !matches!(timeout(ANSWER_TIMEOUT, answer).await, Ok(Ok(it)) if it.mark != Lookup::Unreadable)
-        {
-            hosts.values_mut().for_each(|it| it.mark = Lookup::Unreadable);
-        }
+        matches!(timeout(ANSWER_TIMEOUT, answer).await, Ok(Ok(it)) if it.mark != Lookup::Unreadable)
     }
 
+    /// One round: reads the mark, asks the other hosts, and decides whether the store may be used.
     async fn identify(&self, cell: &impl Cell) {
         // A host may be removed during the round, after the others have answered.
         let members = cell.keepers();
-        let (_, mut hosts) = tokio::join!(self.look_at_store(), self.inquire(cell));
-        self.confirm_others_reach_bucket(cell, &mut hosts).await;
-        let is_empty = self.identity.state().own.mark == Lookup::Absent;
-        let is_old = self.identity.state().is_old();
-        let lost = if is_empty || is_old { cell.lost().await } else { Vec::new() };
-        hosts
+        let (_, others) = tokio::join!(self.read_mark(), self.inquire_with_proof(cell));
+        others
             .values()
             .for_each(|it| self.identity.note_feed_expired_before(it.feed_expired_before));
-        self.check_founding(cell, &hosts).await;
-        self.record_founding(cell, &hosts).await;
-        let empty_folder = if is_empty { self.folder_that_stays_empty(cell).await } else { None };
+        let (record, mut verdict) = {
+            let mut state = self.identity.state();
+            state.retentions.extend(others.iter().map(|(&host, it)| (host, it.retention)));
+            let all = Vec::from_iter(others.values().chain([&state.own]));
+            let (record, verdict) = judge(&state.own, &all, &self.setting(cell, &state));
+            if record != state.own.record {
+                self.doubt_store(&mut state, record.clone());
+            }
+            let is_confirmed = state.is_record_confirmed(cell.me(), &members, &others);
+            let must_wait = verdict == Verdict::Right && !is_confirmed;
+            (record, if must_wait { Verdict::Unconfirmed } else { verdict })
+        };
         let is_readable = self.identity.state().own.mark != Lookup::Unreadable;
         let is_unwritable =
             is_readable && self.attempt(self.store.ensure_writable()).await.is_none();
-        let verdict = {
-            let mut state = self.identity.state();
-            for (&host, answer) in &hosts {
-                state.roster.hear(cell.me(), host, &answer.roster);
+        match (&verdict, &record) {
+            (Verdict::Right, Some(record)) => {
+                self.follow_move(record.moves);
+                verdict = self.attempt(self.review_store(cell)).await.unwrap_or(Verdict::Unknown);
             }
-            state.own.history = state.roster.history(cell.me(), cell.keepers());
-            let stage = state.roster.stage(cell.me());
-            state.empty_at = empty_folder.map(|id| (id, stage)).or(state.empty_at);
-            // A host whose only folder was empty after a loss was left with no last copy by it.
-            if let Some((id, stage)) = state.empty_at
-                && state.own.history == History::New(id)
+            // Another host may be quicker. The next round shows how it went.
+            (Verdict::Unmarked, _) => {
+                _ = self.attempt(self.store.create_mark(self.new_mark())).await
+            }
+            _ => {}
+        }
+        let is_cut_off = verdict == Verdict::Unknown
+            && !is_readable
+            && self.is_in_reach_of_others(cell, &others).await;
+        let mut state = self.identity.state();
+        if state.own.record == record {
+            self.heed(&mut state, verdict, is_cut_off);
+            if is_unwritable
+                || self.store.is_confirmed() && self.store.proof.expected().check_in.is_none()
             {
-                state.roster.note_copied(cell.me(), stage);
-            }
-            state.own.may_have_last_copies = state.roster.may_have_last_copies(cell.me());
-            state.own.is_beside_lost_host =
-                members.iter().any(|it| it.id != cell.me() && lost.contains(&it.id));
-            let doubted = backups::doubted_by(cell.me(), &members, &hosts);
-            state.own.is_beside_old_disk = !doubted.is_empty();
-            state.own.checkers = state.checkers();
-            self.review_covers(&mut state, &members, &hosts, &doubted);
-            hosts.insert(cell.me(), state.own.clone());
-            state.retentions.hear(&hosts);
-            let all: Vec<_> = hosts.values().collect();
-            let (record, mut verdict) = judge(&state.own, &all, &self.setting(cell, &state));
-            if verdict == Verdict::Right && !state.has_checked_founding {
-                verdict = Verdict::Unknown;
-            }
-            state.roster.begin_move(record.as_ref().map_or(0, |record| record.moves));
-            state.own.record = record;
-            if verdict == Verdict::Right {
-                verdict = state.judge_restore(cell.me(), &members, &hosts, &lost);
-            }
-            if !state.is_record_confirmed(cell.me(), &members, &hosts) && verdict == Verdict::Right
-            {
-                verdict = Verdict::Unconfirmed;
-            }
-            // A move accepts whatever the archive lacks, so the host forgets what a restart would have it forget.
-            let moves = state.own.record.as_ref().map_or(0, |record| record.moves);
-            if verdict == Verdict::Right && self.feed.follow_move(moves) {
-                self.gaps.clear();
-                (state.renewal, state.owes_founding) = (Default::default(), true);
-            }
-            state.own.awaits_order = verdict == Verdict::Restored;
-            self.heed(&mut state, &verdict, &all);
-            if is_unwritable {
                 state.problem = Some("cannot write to its archive".into());
             }
-            state.failures.on_verdict();
-            verdict
-        };
-        if verdict == Verdict::Right && self.may_have_last_copies(cell.me()) {
-            self.monitor.begin_round();
         }
-        if verdict == Verdict::Right {
-            self.store.begin_stamping().await;
-        }
-        if verdict == Verdict::Unmarked
-            || verdict == Verdict::Unfilled && self.may_mark(cell, &members, &hosts, &lost)
-        {
-            // Another host may be quicker. The next round shows how it went.
-            self.attempt(self.store.write_mark(self.new_mark())).await;
-        }
-        if let Err(error) = self.save_record().await {
-            tracing::warn!(%error, "cannot record which archive the cell uses");
-        }
+        state.failures.on_verdict();
     }
 
-    /// The folder's id, if it holds no object and can take none before this round's verdict.
-    async fn folder_that_stays_empty(&self, cell: &impl Cell) -> Option<u64> {
-        if *self.store.standing() != Standing::Doubted {
-            return None;
+    /// `accept-archive` accepts whatever the store lacks, so the host forgets what it knew to be there.
+    fn follow_move(&self, moves: u64) {
+        if self.feed.follow_move(moves) {
+            self.gaps.clear();
+            let mut expected = self.store.proof.expected();
+            (expected.anchor, expected.check_in) = (None, None);
         }
-        let inherited = cell.inherited();
-        let look = self.store.in_folder(move |folder| folder.id_if_empty(&inherited));
-        timeout(MARK_TIMEOUT, look).await.ok()?.ok()?
-    }
-
-    /// If all of a cell's disks are wiped, only its archive shows that it is not new. The cell must hear
-    /// that before this host calls anything absent.
-    async fn check_founding(&self, cell: &impl Cell, others: &BTreeMap<NodeId, Whereabouts>) {
-        let is_due = {
-            let state = self.identity.state();
-            let all = Vec::from_iter(others.values().chain([&state.own]));
-            !state.has_checked_founding
-                && judge(&state.own, &all, &self.setting(cell, &state)).1 == Verdict::Right
-        };
-        let Some(founding) = cell.founding().filter(|_| is_due) else { return };
-        let check = async {
-            if self.store.foundings().await?.iter().any(|&other| other != founding) {
-                cell.note_refounding(founding).await?;
-            }
-            anyhow::Ok(())
-        };
-        let is_done = self.attempt(check).await.is_some();
-        self.identity.state().has_checked_founding = is_done;
-    }
-
-    /// A full archive can still be read, so a failure only has this tried again in the next round.
-    async fn record_founding(&self, cell: &impl Cell, others: &BTreeMap<NodeId, Whereabouts>) {
-        let is_due = {
-            let state = self.identity.state();
-            let all = Vec::from_iter(others.values().chain([&state.own]));
-            // This round may be the one that chooses the archive, and then health passes before the next.
-            let (record, _) = judge(&state.own, &all, &self.setting(cell, &state));
-            let is_its_own = record.is_some_and(|it| state.own.mark == Lookup::Found(it.mark));
-            state.owes_founding && state.has_checked_founding && is_its_own
-        };
-        if let Some(founding) = cell.founding().filter(|_| is_due)
-            && self.attempt(self.store.record_founding(founding)).await.is_some()
-        {
-            self.identity.state().owes_founding = false;
-        }
-    }
-
-    /// Whether the folder has been filled. What a lost folder had may now be only on a silent host, even
-    /// one that has been given up. Or its other copy was on a backup that has yet to be exposed.
-    fn may_mark(
-        &self,
-        cell: &impl Cell,
-        members: &[Keeper],
-        heard: &BTreeMap<NodeId, Whereabouts>,
-        lost: &[NodeId],
-    ) -> bool {
-        if self.identity.state().absence.is_recent() {
-            return false;
-        }
-        let is_filled = self.monitor.is_filled(cell);
-        let history = self.identity.state().own.history;
-        let is_accounted_for = |host| heard.contains_key(&host) || lost.contains(&host);
-        let checkers = heard.iter().map(|(&host, it)| (host, &it.checkers));
-        let is_sure = members.iter().all(|it| is_accounted_for(it.id))
-            && have_checked_each_other(checkers, lost);
-        is_filled && (history != History::Used || is_sure)
     }
 
     fn setting(&self, cell: &impl Cell, state: &State) -> Setting<'_> {
         let hosts = cell.keepers().into_iter().filter(|keeper| !keeper.is_leaving);
         let hosts = Vec::from_iter(hosts.map(|keeper| keeper.id));
-        let is_unheard =
-            |host: &NodeId| cell.has_joined(*host) && !state.retentions.has_heard(*host);
+        let is_unheard = |host: &NodeId| {
+            *host != cell.me() && cell.has_joined(*host) && !state.retentions.contains_key(host)
+        };
         Setting {
             cluster: &self.identity.home.cluster,
             is_founded: cell.has_joined(cell.me()),
@@ -597,105 +338,58 @@ impl Archive {
         }
     }
 
-    fn heed(&self, state: &mut State, verdict: &Verdict, all: &[&Whereabouts]) {
-        let is_any_in_reach = all.iter().any(|host| host.mark != Lookup::Unreadable);
-        let mut standing = self.store.standing();
-        let recorded = state.own.record.as_ref().map(|it| Standing::Confirmed(it.mark.clone()));
-        let is_let_in = matches!(
-            verdict,
-            Verdict::Right
-                | Verdict::Unfilled
-                | Verdict::Wiped
-                | Verdict::Restored
-                | Verdict::Unheard
-        ) || matches!(verdict, Verdict::Displaced(_)) && state.is_earlier_copy;
-        if is_let_in && *standing == Standing::Doubted && self.store.is_folder() {
-            // The folder has been compared with no other meanwhile.
-            self.monitor.renew_epoch();
-        }
+    /// `is_cut_off` says that this host cannot read the store, and that another can.
+    fn heed(&self, state: &mut State, verdict: Verdict, is_cut_off: bool) {
+        let was_confirmed = self.store.is_confirmed();
+        state.own.awaits_order = matches!(verdict, Verdict::Incomplete(_));
         let problem = match verdict {
             Verdict::Right => {
-                if Some(&*standing) != recorded.as_ref() {
+                let record = state.own.record.as_ref().expect("it was judged by one");
+                self.store.proof.expected().standing = Standing::Confirmed(record.mark.clone());
+                (state.own.right_at, state.problem) = (Some(record.moves), None);
+                if !was_confirmed {
                     state.own.episode = crate::random();
                 }
-                state.own.right_at = state.own.record.as_ref().map(|record| record.moves);
-                (*standing, state.problem) = (recorded.expect("it was judged by one"), None);
                 return;
             }
-            Verdict::Unfilled => {
-                let only_id =
-                    if let History::New(id) = state.own.history { Some(id) } else { None };
-                let waits = "finds its folder empty and on another volume, and waits a minute for its own";
-                let problem = state.absence.is_recent().then(|| waits.into());
-                (*standing, state.problem) = (Standing::Filling { only_id }, problem);
+            Verdict::Unknown if state.own.right_at.is_none() => {
+                "has never been able to use its bucket".into()
+            }
+            Verdict::Unknown => {
+                // An outage changes nothing of what was known, and makes no host harder to spare.
+                let is_readable = state.own.mark != Lookup::Unreadable;
+                let is_own_fault = is_cut_off || is_readable && !was_confirmed;
+                state.problem = is_own_fault.then(|| "cannot read its archive".into());
                 return;
             }
-            Verdict::Wiped => {
-                let problem = "has lost its archive folder, beside another host's loss or reboot, or soon after a move. \
-                               The only copies of some matches may be gone. Bring a disk back, or run \
-                               `ironfield admin accept-archive`";
-                (*standing, state.problem) =
-                    (Standing::Filling { only_id: None }, Some(problem.into()));
-                return;
-            }
-            Verdict::Restored => {
-                let problem = "is on a backup, beside another old disk, or after a loss or a move. The only \
-                               copies of some archived matches may be gone. Bring a newer disk back, or run \
-                               `ironfield admin accept-archive`";
-                (*standing, state.problem) =
-                    (Standing::Filling { only_id: None }, Some(problem.into()));
-                return;
-            }
-            Verdict::Displaced(why) if state.is_earlier_copy => {
-                let problem = format!(
-                    "{why}. Archiving goes on, but the folder that it used last may have the only copies of some \
-                     matches. Copy them in, and run `ironfield admin accept-archive`"
-                );
-                (*standing, state.problem) = (Standing::Filling { only_id: None }, Some(problem));
-                return;
-            }
-            Verdict::Unheard => {
-                (*standing, state.problem) = (Standing::Filling { only_id: None }, None);
-                return;
-            }
-            // An outage changes nothing of what was known.
-            Verdict::Unknown if Some(&*standing) == recorded.as_ref() => {
-                let is_cut_off = is_any_in_reach && !self.store.is_folder();
-                state.problem = is_cut_off.then(|| "cannot read its archive".into());
-                return;
-            }
-            Verdict::Unknown if state.own.right_at.is_none() && !self.store.is_folder() => {
-                Some("has never been able to use its bucket".into())
-            }
-            // A bucket that is down for all makes no host harder to spare.
-            Verdict::Unknown if !is_any_in_reach && !self.store.is_folder() => None,
-            Verdict::Unknown => Some("cannot read its archive".into()),
-            Verdict::Unwitnessed => Some("waits for other hosts to record its empty folder".into()),
             Verdict::Unconfirmed => {
-                Some("waits for another host to confirm that its bucket is still the cell's".into())
+                "waits for another host to confirm that its bucket is still the cell's".into()
             }
-            Verdict::Unproven => Some(
+            Verdict::Unproven => {
                 "cannot show that its bucket is the cell's, and not a copy, since no host that is known \
                  to use the cell's sees what it writes. Until `AWS_ENDPOINT` is right and such a host \
                  runs, or `ironfield admin accept-archive` is run, it archives nothing"
-                    .into(),
+                    .into()
+            }
+            Verdict::Unmarked => "has yet to mark its archive as the cell's".into(),
+            Verdict::InFolders => {
+                "last used an archive in folders, and archives nothing. Copy every host's folder to the \
+                 store with `ironfield archive import`, and then run `ironfield admin accept-archive`"
+                    .into()
+            }
+            Verdict::Incomplete(why) => format!(
+                "{why}. Until the store has all its objects again, or `ironfield admin accept-archive` \
+                 is run, it archives nothing"
             ),
-            Verdict::Unmarked => Some("has yet to mark its archive as the cell's".into()),
-            // A write under a bare mount point would turn the volume that belongs there into an earlier copy.
-            Verdict::Wrong(why) | Verdict::Displaced(why) => Some(format!(
+            Verdict::Wrong(why) => format!(
                 "{why}. Until `--archive` is right, or `ironfield admin accept-archive` is run, it \
                  archives nothing"
-            )),
+            ),
         };
-        // A host that has heard no other yet may only have an empty folder, which they will fill.
-        let is_sure = recorded.is_some() && all.len() > 1;
-        if matches!(verdict, Verdict::Wrong(_) | Verdict::Displaced(_))
-            && is_sure
-            && problem != state.problem
-        {
-            tracing::error!(problem, "this host's archive is not the cell's");
+        if was_confirmed {
+            tracing::error!(problem, "this host has stopped using its archive");
         }
-        (*standing, state.problem) = (Standing::Doubted, problem);
+        (self.store.proof.expected().standing, state.problem) = (Standing::Doubted, Some(problem));
     }
 
     fn new_mark(&self) -> String {
@@ -704,50 +398,28 @@ impl Archive {
 
     async fn save_record(&self) -> Result<()> {
         let _alone = self.identity.saving.lock().await;
-        let reminders = self.identity.reminders.clone();
-        let covered = *reminders.lock().expect("no holder panics");
-        let record = {
+        let saved = {
             let state = self.identity.state();
             // An endpoint that was a slip must not replace the one that was right.
             let (right_at, endpoint) = match (state.own.right_at, &state.saved) {
-                (None, Some(old)) => (old.right_at, old.endpoint.as_deref()),
-                (right_at, _) => (right_at, Some(self.store.endpoint())),
+                (None, Some(old)) => (old.right_at, old.endpoint.clone()),
+                (right_at, _) => (right_at, Some(self.store.endpoint().into())),
             };
             let saved = |record| Saved {
                 record,
                 right_at,
-                endpoint: endpoint.map(String::from),
-                roster: state.roster.clone(),
+                endpoint,
                 feed_expired_before: state.own.feed_expired_before,
-                comparers: state.comparers.clone(),
-                restore: state.own.restore,
+                tally: state.tally,
+                comparers: Default::default(),
             };
             state.own.record.clone().map(saved).filter(|it| Some(it) != state.saved.as_ref())
         };
-        let Some(record) = record else { return Ok(()) };
-        let (data, copy) = (self.identity.home.data.clone(), record.clone());
-        blocking(move || {
-            save(&data, RECORD_FILE, &copy)?;
-            let left = reminders.lock().expect("no holder panics");
-            if *left == covered {
-                backups::clear_reminders(&data);
-            }
-            Ok(())
-        })
-        .await?;
-        let mut state = self.identity.state();
-        (state.own.roster, state.saved) = (record.roster.clone(), Some(record));
+        if let Some(saved) = saved {
+            let path = self.identity.home.data.join(RECORD_FILE);
+            let saved = blocking(move || files::save(&path, &saved).map(|()| saved)).await?;
+            self.identity.state().saved = Some(saved);
+        }
         Ok(())
     }
-}
-
-/// Replaces the record atomically and durably.
-/// Replaces a small file of the data directory, atomically and durably.
-pub(crate) fn save(data: &Path, name: &str, record: &impl Serialize) -> io::Result<()> {
-    let file = checksum::with_checksum(&serde_json::to_vec(record)?);
-    let mut draft = tempfile::Builder::new().suffix(".draft").tempfile_in(data)?;
-    io::copy(&mut file.reader(), &mut draft)?;
-    draft.as_file().sync_all()?;
-    draft.persist(data.join(name))?;
-    File::open(data)?.sync_all()
 }

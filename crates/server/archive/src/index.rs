@@ -1,8 +1,8 @@
-//! Searches the archived matches, in an index of this host's store.
+//! Searches the archived matches, in an index that is kept in the store.
 //!
 //! The index is a *manifest* and the files that it lists, which never change. It holds nothing that the statuses do not,
-//! so whatever is lost of it is made again. Each folder has an index of its own. A bucket's is kept by one host at a
-//! time, and two that overlap only replace each other's manifests, each of which is true by itself.
+//! so whatever is lost of it is made again. It is kept by one host at a time,
+//! and two that overlap only replace each other's manifests, each of which is true by itself.
 
 mod comparison;
 mod upkeep;
@@ -26,7 +26,7 @@ const UPDATE_TIME: Duration = Duration::from_secs(2);
 const SCAN_TIME: Duration = Duration::from_secs(2);
 const FILES_AT_ONCE: usize = 32;
 
-/// How much of a bucket's index is kept in memory. A folder's is left to the kernel.
+/// How much of the index is kept in memory.
 const CACHE_BYTES_MAX: usize = 256 << 20;
 
 #[derive(Default)]
@@ -48,8 +48,6 @@ struct State {
     is_doubted: bool,
     /// A status that the last comparison could not read.
     damaged: Option<Name>,
-    /// What the folder has taken since the last update.
-    arrivals: Tail,
     searches: u64,
     cache: BTreeMap<IndexFile, Bytes>,
 }
@@ -58,7 +56,7 @@ struct State {
 struct Manifest {
     files: BTreeSet<IndexFile>,
     tail: Tail,
-    /// In a bucket, how far the feed's matches have been added.
+    /// How far the feed's matches have been added.
     cursor: Positions,
     /// When it was last compared with the store and had every status.
     compared_unix_s: u64,
@@ -80,7 +78,7 @@ impl Index {
     }
 }
 
-/// The hosts that can keep a bucket's index, the best first.
+/// The hosts that can keep the index, the best first.
 pub fn indexers(cell: &impl Cell) -> Vec<NodeId> {
     let mut hosts = cell.keepers();
     hosts.sort_by_key(|it| (it.is_suspect, it.is_leaving, it.id));
@@ -95,12 +93,9 @@ impl Archive {
         filter: Filter,
         limit: usize,
     ) -> Result<(Findings, bool)> {
-        self.store.reach_own()?;
-        // Another host can take the place of one that is cut off from the bucket.
-        ensure!(
-            self.store.is_folder() || self.identity.problem().is_none(),
-            "this host cannot use it"
-        );
+        self.store.ensure_is_confirmed()?;
+        // Another host can take the place of one that is cut off from the store.
+        ensure!(self.identity.problem().is_none(), "this host cannot use it");
         let is_updated = self.await_update().await;
         let (Manifest { files, tail, .. }, mut is_whole) = {
             let state = self.index.state();
@@ -131,8 +126,7 @@ impl Archive {
             }
             width = FILES_AT_ONCE.min(width * 4);
         }
-        is_whole &= self.store.is_confirmed();
-        Ok((found, is_whole && !self.may_have_left_bucket(cell).await))
+        Ok((found, is_whole && self.ensure_has_not_moved(cell).await.is_ok()))
     }
 
     /// Has the index brought up to date, and returns whether that was done in time.
@@ -147,9 +141,9 @@ impl Archive {
         timeout(UPDATE_TIME, served.wait_for(|&it| it >= search)).await.is_ok()
     }
 
-    /// The end of a sentence that begins "Host 1", while a bucket's index lacks a match that only an operator can give it.
+    /// The end of a sentence that begins "Host 1", while the index lacks a match that only an operator can give it.
     pub(crate) fn index_problem(&self) -> Option<String> {
-        let damaged = self.index.state().damaged.filter(|_| !self.store.is_folder())?;
+        let damaged = self.index.state().damaged?;
         Some(format!(
             "cannot index {}, which is damaged, so searches are incomplete. Restore that object, or delete it",
             layout::path(self.store.cell, damaged)
@@ -170,11 +164,9 @@ impl Archive {
             }
             bail!("a file of the index is missing or damaged");
         };
-        if !self.store.is_folder() {
-            state.cache.insert(file, entries.clone());
-            while state.cache.values().map(Bytes::len).sum::<usize>() > CACHE_BYTES_MAX {
-                state.cache.pop_first();
-            }
+        state.cache.insert(file, entries.clone());
+        while state.cache.values().map(Bytes::len).sum::<usize>() > CACHE_BYTES_MAX {
+            state.cache.pop_first();
         }
         Ok(entries)
     }

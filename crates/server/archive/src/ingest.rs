@@ -5,7 +5,6 @@ use anyhow::{Context, anyhow};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use ironfield_core_archive::{Archiver, Content, Effect, Ended};
-use ironfield_protocol::NodeId;
 use ironfield_protocol::api::MatchStatus;
 use std::collections::BTreeMap;
 use tokio::sync::{Mutex, mpsc, oneshot};
@@ -58,15 +57,14 @@ impl Archive {
 
     pub(crate) async fn keep_ingesting(&self, cell: &impl Cell) {
         let mut submissions = self.ingest.receiver.lock().await;
-        let mut core = Archiver::new(cell.me(), self.store.storage(), self.feed.stream());
+        let mut core = Archiver::new(cell.me(), self.feed.stream());
         let mut tellings = FuturesUnordered::new();
         let (mut writes, mut replies) = (FuturesUnordered::new(), BTreeMap::new());
-        let mut last_failure = String::from("there is no other machine to keep a copy");
+        let mut last_failure = String::new();
         loop {
             tokio::select! {
                 Some((request, reply)) = submissions.recv() => {
                     core.set_keepers(cell.keepers());
-                    core.set_covers(self.roster().covers);
                     core.set_stream(self.feed.stream());
                     let id = match request {
                         Request::Archive(ended) => core.archive(*ended),
@@ -78,36 +76,32 @@ impl Archive {
                 Some((write, result)) = writes.next() => {
                     let result: Result<()> = result;
                     core.set_time(self.latest_unix_s());
+                    core.set_stream(self.feed.stream());
                     core.on_written(write, result.is_ok());
                     if let Err(error) = result {
-                        last_failure = format!("host {}: {error:#}", write.host);
+                        last_failure = format!("{error:#}");
                     }
                 }
-                Some((host, stream, head, result)) = tellings.next() => {
+                Some((host, head, result)) = tellings.next() => {
                     let result: Result<()> = result;
-                    if result.is_ok() && !self.store.is_folder() {
-                        self.note_shared((stream, self.store.cell), head);
-                    }
                     core.on_told(host, head, result.is_ok());
-                    if let (Err(error), false) = (result, self.store.is_folder()) {
+                    if let Err(error) = result {
                         last_failure = format!("cannot tell host {host} of the result: {error:#}");
                     }
                 }
             }
-            self.feed.note_writing(core.stream());
             while let Some(effect) = core.poll() {
                 match effect {
-                    Effect::Write { write, name, content } => writes.push(async move {
-                        (write, self.write(cell, write.host, name, content).await)
-                    }),
+                    Effect::Write { write, name, content } => {
+                        writes.push(async move { (write, self.write(name, content).await) })
+                    }
                     Effect::Tell { host, stream, head } if host == cell.me() => {
-                        self.note_own_head(stream, head);
+                        self.hear_head(stream, head);
                         core.on_told(host, head, true);
                     }
                     Effect::Tell { host, stream, head } => tellings.push(async move {
-                        (host, stream, head, cell.tell_head(host, stream, head).await)
+                        (host, head, cell.tell_head(host, stream, head).await)
                     }),
-                    Effect::Stored { name, holders } => self.note_stored(cell, name, &holders),
                     Effect::Finished { request, is_safe } => {
                         let verdict = if is_safe { Ok(()) } else { Err(anyhow!("{last_failure}")) };
                         let reply = replies.remove(&request).expect("a request finishes once");
@@ -118,17 +112,11 @@ impl Archive {
         }
     }
 
-    async fn write(
-        &self,
-        cell: &impl Cell,
-        host: NodeId,
-        name: Name,
-        content: Content<Blob>,
-    ) -> Result<()> {
+    async fn write(&self, name: Name, content: Content<Blob>) -> Result<()> {
         let blob = match content {
             Content::File(blob) => blob,
             Content::Json(json) => checksum::with_checksum(&json),
         };
-        cell.put(host, name, blob, self.date_of_new_object()?).await
+        self.store.put(name, blob).await
     }
 }

@@ -1,4 +1,4 @@
-//! Where each object is, under the folder or the bucket's prefix.
+//! Where each object is, under the store's prefix.
 //!
 //! ```text
 //! replays/<cell>/<group>/<match>.replay
@@ -9,19 +9,19 @@
 //! replays/<cell>/<group>/cut-off/<match>.<turns>.cut    a replay of the turns that a cut-off kept
 //! replays/<cell>/<group>/cut-off/<match>.<turns>.json   the status that goes with it
 //! feed/<cell>/<stream>/<shelf>/<number>.json   a batch of the feed, or in stream 0 a reader's bookmark
-//! index/<cell>/                                the search index; in a folder, under <host>/
-//! cells/<cell>/mark                            in a bucket: what tells it from another
-//! cells/<cell>/marks/<cluster>                 in a folder: whose it is
+//! index/<cell>/                                the search index
+//! cells/<cell>/mark                            what tells this store from another
 //! cells/<cell>/foundings/<number>              one for each time that the cell was founded
-//! cells/<cell>/feed-heads                      in a bucket: where a closed cell's streams end
+//! cells/<cell>/hosts/<check-in>                each host's stream and retention, or its removal
+//! cells/<cell>/horizon/{begun,swept}/<time>    how far the cell's replays have expired
+//! cells/<cell>/feed-heads                      where a closed cell's streams end
 //! cells/<cell>/tokens/<number>                 left by a host to find out who shares its store
-//! witness/<cell>/<founding>/<host>             in a bucket: how far that host's disk has come
+//! witness/<cell>/<founding>/<host>             how far that host's disk has come
 //! ```
 
 use crate::{Attachment, Name};
 use ironfield_protocol::api::Relative;
 use ironfield_protocol::{CellId, FoundingId, GroupId, NodeId};
-use serde::{Deserialize, Serialize};
 
 pub const REPLAYS: &str = "replays";
 /// A group's cut-offs and forks are in subfolders, because they can only be found by listing those.
@@ -34,8 +34,8 @@ pub const CELLS: &str = "cells";
 /// A stream's batches are in subfolders of this many, so that reading its tail lists little of it.
 pub const BATCHES_PER_SHELF: u64 = 256;
 
-/// The objects that are listed and compared together, with the cell that wrote them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// The objects that are listed together, with the cell that wrote them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Partition {
     Group(CellId, GroupId),
     Stream(CellId, u64),
@@ -100,8 +100,12 @@ pub fn mark_path(cell: CellId) -> String {
     format!("{CELLS}/{cell}/mark")
 }
 
-pub fn marks_path(cell: CellId) -> String {
-    format!("{CELLS}/{cell}/marks")
+pub fn check_ins_path(cell: CellId) -> String {
+    format!("{CELLS}/{cell}/hosts")
+}
+
+pub fn horizon_path(cell: CellId) -> String {
+    format!("{CELLS}/{cell}/horizon")
 }
 
 pub fn foundings_path(cell: CellId) -> String {

@@ -1,57 +1,44 @@
-//! The archive: a replicated object store for replays, last statuses, snapshots, attachments and the results feed.
+//! The archive: a cell's replays, last statuses, snapshots, attachments and results feed, in one object store.
 //!
-//! It is either an S3 bucket, which keeps its own copies, or a folder on each host. Folders keep
-//! three copies of each object between them, by these means:
+//! An object is written once, and is safe when the store has acknowledged it. The store keeps whatever copies there
+//! are. Only the store can say that an object is absent, and only while it is known to be the cell's:
 //!
-//! - `ingest` stores new matches, as the `ironfield-core-archive` core directs.
-//! - `monitor` notices when copies may have been lost, and knows whether they are safe.
-//! - `anti_entropy` compares folders, and copies whatever too few machines or zones have.
-//! - `scrub` reads every object back, replaces damaged ones, and looks for single lost copies.
+//! - `store` makes the requests, and checks the store's mark before it calls anything absent.
+//! - `identity` decides which store is the cell's, and notices one that was emptied, restored or replaced.
+//! - `ingest` stores new matches, as the `ironfield-core-archive` core directs. `matches` makes a match that is offered
+//!   twice agree with what is stored, and `find` ranks the prefixes of one that was cut off.
+//! - `heads` finds where the feed's streams end, and `page` reads them. `gaps` keeps readers from passing a batch that
+//!   is missing before its time.
 //! - `expiry` deletes old objects, by a time that no single host's clock decides.
+//! - `index` finds matches by player, label and date. `set_aside` keeps attachments through an outage.
 //!
-//! With either kind, `identity` makes sure that every host uses the cell's own archive, and `gaps`
-//! keeps the feed's readers from passing a batch that is missing before its time. `read_back` checks
-//! every object once after a move. `heads` spares those readers a bucket's listings, and `page` reads for them.
-//!
-//! An object is written once: only a damaged copy is ever replaced. `matches` makes a match that is
-//! offered twice agree with what is stored, and `cut_offs` ranks the prefixes of one that was cut off.
-//!
-//! `index` finds matches by player, label and date. `set_aside` keeps attachments through an outage.
-//!
-//! Hosts may also share one folder. They then find that every copy is already there.
 //! This crate opens no socket to its peers: the process supplies them as a [`Cell`].
 
 #![forbid(unsafe_code)]
 
-mod anti_entropy;
 mod attachments;
 mod bookmarks;
 mod bucket;
 mod cell;
 mod checksum;
-mod cut_offs;
 mod expiry;
+mod files;
 mod find;
-mod folder;
 mod gaps;
 mod heads;
 mod identity;
 pub mod import;
 mod index;
 mod ingest;
-mod inventory;
 mod layout;
 mod lookup;
 mod matches;
-mod monitor;
 mod pacer;
 mod page;
-mod read_back;
+mod probes;
 mod saved_heads;
 mod saves;
-mod scrub;
 mod set_aside;
-mod stamp;
 mod store;
 pub mod streaming;
 mod watchdog;
@@ -60,26 +47,24 @@ pub use attachments::{Attached, Attachments};
 pub use bookmarks::Bookmark;
 pub use cell::Cell;
 pub use checksum::{Checksum, read_json};
-pub use cut_offs::Part;
+pub use find::Part;
 pub use heads::Backlog;
-pub use identity::{Comparers, Home, Inquiry, News, OldDisk, Roster, Versions, Whereabouts};
+pub use identity::{Home, Inquiry, News, Whereabouts};
 pub use index::indexers;
-pub use inventory::{Difference, Summary};
 pub use ironfield_core_archive::{
-    Attachment, Batch, COPIES_NEEDED, Head, HeadsReport, Keeper, Name, PAGE_EVENTS, Positions,
-    with_failure_domains,
+    Attachment, Batch, Head, HeadsReport, Keeper, Name, PAGE_EVENTS, Positions,
 };
 pub use ironfield_server_storage::Blob;
 pub use lookup::Lookup;
-pub use monitor::{Epoch, Probe, ProbeAnswer, Reliance, Testimony};
 pub use pacer::Pacer;
+pub use probes::{Probe, ProbeAnswer, Testimony};
 pub use saves::SnapshotFile;
-pub use store::{Location, NextBatches, Store};
+pub use store::{Location, Store};
 
 use anyhow::Result;
 use std::time::Duration;
 
-/// One host's part of its cell's archive.
+/// One host's access to its cell's archive.
 pub struct Archive {
     store: Store,
     identity: identity::Identity,
@@ -90,43 +75,39 @@ pub struct Archive {
     gaps: gaps::Gaps,
     bookmarks: bookmarks::Allowance,
     ingest: ingest::Queue,
-    monitor: monitor::Monitor,
+    probes: probes::Probes,
     clock: expiry::CellClock,
-    obstacle: read_back::Obstacle,
     set_aside: set_aside::SetAside,
+    /// How long this host would keep replays. `None` is for ever.
+    retention: Option<Duration>,
 }
 
 impl Archive {
-    /// `retention` is how long this host would keep replays. `None` is for ever.
+    /// Reads the data directory, and so may block.
     pub fn new(mut store: Store, home: Home, retention: Option<Duration>) -> Archive {
-        store.settle_in(&home);
-        let set_aside = set_aside::SetAside::new(&home);
+        store.reserve_bytes = home.reserve_bytes;
         let identity = identity::Identity::new(&store, home, retention);
-        let (index, gaps, bookmarks, ingest, monitor, clock, obstacle) = Default::default();
-        let feed = heads::Knowledge::new(&identity.home, identity.moves());
-        let small_reads = tokio::sync::Semaphore::new(ironfield_core_archive::FETCHES_MAX);
         Archive {
+            feed: heads::Knowledge::new(&store, &identity.home, identity.moves()),
+            set_aside: set_aside::SetAside::new(&identity.home),
             store,
             identity,
-            feed,
-            small_reads,
-            index,
-            gaps,
-            bookmarks,
-            ingest,
-            monitor,
-            clock,
-            obstacle,
-            set_aside,
+            small_reads: tokio::sync::Semaphore::new(ironfield_core_archive::FETCHES_MAX),
+            index: Default::default(),
+            gaps: Default::default(),
+            bookmarks: Default::default(),
+            ingest: Default::default(),
+            probes: Default::default(),
+            clock: Default::default(),
+            retention,
         }
     }
 
-    /// How long this host keeps replays. `None` is for ever.
+    /// How long this host would keep replays. `None` is for ever.
     pub fn own_retention(&self) -> Option<Duration> {
-        self.identity.own_retention()
+        self.retention
     }
 
-    /// What this host can read and write by itself.
     pub fn store(&self) -> &Store {
         &self.store
     }
@@ -136,18 +117,25 @@ impl Archive {
         [vec![self.store.cell], cell.inherited()].concat()
     }
 
+    /// What an operator must mend, as the end of a sentence that begins "Host 1".
+    pub fn problem(&self) -> Option<String> {
+        (self.identity.problem())
+            .or_else(|| self.gap_problem())
+            .or_else(|| self.index_problem())
+            .or_else(|| self.store.witness_problem())
+    }
+
     /// Does all of the archive's background work, and never returns.
     pub async fn run(&self, cell: &impl Cell) {
         tokio::join!(
             self.keep_identifying(cell),
             self.keep_ingesting(cell),
             self.keep_looking_at_feed(cell),
+            self.keep_gathering_heads(cell),
             self.keep_saving_heads(),
+            self.keep_reviewing_gaps(cell),
             self.keep_indexing(cell),
-            self.keep_monitoring(cell),
-            self.keep_watching_folder(),
-            self.keep_scrubbing(cell),
-            self.keep_reading_back(cell),
+            self.keep_probing(cell),
             self.keep_expiring(cell),
             self.keep_offering_what_is_set_aside(),
         );

@@ -4,12 +4,13 @@ use serde::{Deserialize, Serialize};
 
 /// What a look for an object has shown. Callers act on `Absent` for good, as when a feed's cursor
 /// moves on or a client is told "not found", so it is never said of what could not be read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Lookup<T> {
     Found(T),
     /// It was never stored, or it has expired.
     Absent,
-    /// It may exist. A copy failed its checksum, or a place that may have one did not answer.
+    /// It may exist. It failed its checksum, or the store may not be the cell's.
+    #[default]
     Unreadable,
 }
 

@@ -1,18 +1,17 @@
 //! Archives a match at most once, however often and in whatever state it is offered.
 //!
 //! A match is offered again after a failover, and by each replica of a sealed group. Whatever the
-//! archive already has of the match prevails, and only the missing objects and copies are added. So its
+//! archive already has of the match prevails, and only the missing objects are added. So its
 //! result may be repeated in the feed, but never changed. A cut-off is stored only if nothing that is
 //! found outranks it.
 
 use crate::attachments::enclose;
-use crate::{Archive, Attachments, Blob, Cell, Lookup, Name, Result, blocking, read_json};
+use crate::{Archive, Attachments, Blob, Lookup, Name, Part, Result, blocking, read_json};
 use anyhow::{bail, ensure};
 use ironfield_core_archive::{Ended, status_json};
 use ironfield_protocol::api::{MatchStatus, Phase, RoomStatus};
-use ironfield_protocol::format::Format;
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Header, stream};
-use ironfield_protocol::{MatchId, NodeId, TurnNumber};
+use ironfield_protocol::{MatchId, TurnNumber};
 
 /// What the archive has of one match.
 struct Stored {
@@ -27,40 +26,24 @@ impl Stored {
 }
 
 impl Archive {
-    /// Succeeds once losing any one machine can lose neither the replay nor the result.
+    /// Succeeds once the store has the replay, the status and the feed's event. The `attachments` must be small, and
+    /// are enclosed in the status. They are dropped if that has been stored already.
     pub async fn add_match(
         &self,
-        cell: &impl Cell,
-        status: MatchStatus,
-        replay: Option<Blob>,
-    ) -> Result<()> {
-        self.add_match_with(cell, status, replay, Attachments::new()).await
-    }
-
-    /// The same, with small attachments that are enclosed in the status. They are dropped if that has been stored
-    /// already, or if the cell has yet to use format 2.
-    pub async fn add_match_with(
-        &self,
-        cell: &impl Cell,
         status: MatchStatus,
         replay: Option<Blob>,
         attachments: Attachments,
     ) -> Result<()> {
-        // Folders must take matches while a host is down. A host that is not heard here still
-        // refuses to replace what it has.
-        let others: Vec<_> = self.other_keepers(cell, |keeper| !keeper.is_suspect).collect();
-        let stored = self.look_for(cell, &others, status.id).await;
-        let may_go_on = self.store.is_folder() || !stored.is_partly_unreadable();
-        ensure!(may_go_on, "cannot tell whether the bucket has the match already");
+        self.store.ensure_is_confirmed()?;
+        let stored = self.look_at([Name::Replay(status.id), Name::Status(status.id)]).await?;
+        ensure!(!stored.is_partly_unreadable(), "what the archive has of the match is damaged");
         let offered = Ended { status, status_file: None, replay };
         // A replay that has no status yet is left to the replica that knows the result.
         let mut best = match (&offered.status.cut_off, &stored.status) {
-            (Some(_), Lookup::Absent | Lookup::Unreadable) => {
-                self.longest(cell, &others, offered).await?
-            }
+            (Some(_), Lookup::Absent) => self.longest(offered).await?,
             _ => reconcile(stored, Some(offered)).await?,
         };
-        if !attachments.is_empty() && cell.format() >= Format(2) {
+        if !attachments.is_empty() {
             best.status_file
                 .get_or_insert_with(|| enclose(&attachments, &status_json(&best.status)));
         }
@@ -68,17 +51,14 @@ impl Archive {
     }
 
     /// A stored cut-off that is at least as long as the one that is `offered`, or else that one.
-    async fn longest(
-        &self,
-        cell: &impl Cell,
-        others: &[NodeId],
-        offered: Ended<Blob>,
-    ) -> Result<Ended<Blob>> {
-        let longest = self.list_cut_offs(cell, offered.status.id).await.longest_whole();
+    async fn longest(&self, offered: Ended<Blob>) -> Result<Ended<Blob>> {
+        let (id, listed) = (offered.status.id, self.store.cut_offs(offered.status.id).await?);
+        let each = listed.iter().filter_map(|name| Some(Name::of_cut_off(id, name.turns_kept()?)));
+        let longest = each.filter(|both| both.iter().all(|name| listed.contains(name))).max();
         let Some(names) = longest.filter(|names| *names >= Name::of_match(&offered.status)) else {
             return Ok(offered);
         };
-        match self.look_at(cell, others, names).await {
+        match self.look_at(names).await? {
             stored @ Stored { status: Lookup::Found(_), replay: Lookup::Found(_) } => {
                 reconcile(stored, Some(offered)).await
             }
@@ -87,54 +67,37 @@ impl Archive {
     }
 
     /// Returns whether the archive has any of this match, and if so makes it as safe as
-    /// [`add_match`](Self::add_match) does. It fails unless every host but the `lost` can say.
-    pub async fn complete_match(
-        &self,
-        cell: &impl Cell,
-        id: MatchId,
-        lost: &[NodeId],
-    ) -> Result<bool> {
-        let others: Vec<_> =
-            self.other_keepers(cell, |keeper| !lost.contains(&keeper.id)).collect();
-        match self.look_for(cell, &others, id).await {
-            Stored { status: Lookup::Absent, replay: Lookup::Absent } => {
-                ensure!(self.has_asked_all(cell, &others).await, "a host has yet to be asked");
-                let listed = self.list_cut_offs(cell, id).await;
-                let Some(names) = listed.latest() else {
-                    ensure!(listed.has_heard_all_but(lost), "a host cannot list its cut-offs");
-                    return Ok(false);
-                };
-                let stored = self.look_at(cell, &others, names).await;
-                ensure!(matches!(stored.status, Lookup::Found(_)), "its cut-off is out of reach");
-                self.ingest(reconcile(stored, None).await?).await.map(|()| true)
-            }
-            stored if stored.is_partly_unreadable() => {
-                bail!("part of it is damaged or out of reach")
-            }
-            stored => self.ingest(reconcile(stored, None).await?).await.map(|()| true),
+    /// [`add_match`](Self::add_match) does.
+    pub async fn complete_match(&self, id: MatchId) -> Result<bool> {
+        self.store.ensure_is_confirmed()?;
+        let of_result = self.look_at([Name::Replay(id), Name::Status(id)]);
+        let (mut stored, cut_offs) = tokio::try_join!(of_result, self.store.cut_offs(id))?;
+        if let Stored { status: Lookup::Absent, replay: Lookup::Absent } = stored {
+            let longest = Part::Status.of_longest(&cut_offs).and_then(Name::turns_kept);
+            let Some(turns) = longest else {
+                return self.store.ensure_in_place().await.map(|()| false);
+            };
+            stored = self.look_at(Name::of_cut_off(id, turns)).await?;
+            ensure!(matches!(stored.status, Lookup::Found(_)), "its cut-off is damaged");
+        } else {
+            ensure!(!stored.is_partly_unreadable(), "part of it is damaged");
         }
+        self.ingest(reconcile(stored, None).await?).await.map(|()| true)
     }
 
-    async fn look_for(&self, cell: &impl Cell, others: &[NodeId], id: MatchId) -> Stored {
-        if self.store.is_folder() {
-            self.hear_news(cell).await;
-        }
-        self.look_at(cell, others, [Name::Replay(id), Name::Status(id)]).await
-    }
-
-    async fn look_at(&self, cell: &impl Cell, others: &[NodeId], names: [Name; 2]) -> Stored {
-        let [replay, status] = names.map(|name| self.find_prevailing(cell, others, name));
-        let (replay, status) = tokio::join!(replay, status);
-        Stored { status, replay }
+    /// It may use the disk's reserve, since archiving frees more.
+    async fn look_at(&self, names: [Name; 2]) -> Result<Stored> {
+        let [replay, status] = names.map(|name| self.store.peek(name, 0));
+        let (replay, status) = tokio::try_join!(replay, status)?;
+        Ok(Stored { status, replay })
     }
 }
 
 /// The match to archive: all that is stored, and whatever of `offered` agrees with it.
 async fn reconcile(stored: Stored, offered: Option<Ended<Blob>>) -> Result<Ended<Blob>> {
-    let replicas = offered.as_ref().map(|it| it.status.replicas.clone()).unwrap_or_default();
     Ok(match (stored.status.found(), stored.replay.found(), offered) {
         (Some(file), replay, offered) => {
-            let status = MatchStatus { replicas, ..read_json(file.clone()).await? };
+            let status: MatchStatus = read_json(file.clone()).await?;
             let agreeing = offered.filter(|offered| offered.status.room == status.room);
             let replay = replay.or(agreeing.and_then(|offered| offered.replay));
             Ended { status, status_file: Some(file), replay }

@@ -59,7 +59,7 @@ pub(crate) fn digest_of_snapshot(name: Name, blob: &Blob) -> Option<blake3::Hash
 }
 
 impl Archive {
-    /// Succeeds once losing any one machine cannot lose the snapshot.
+    /// Succeeds once the store has the snapshot.
     pub async fn add_snapshot(&self, snapshot: SnapshotFile) -> Result<()> {
         let name = Name::of_snapshot(snapshot.id, snapshot.header.claim.turn);
         self.ingest_one(name, blocking(move || Ok(snapshot.write())).await?).await

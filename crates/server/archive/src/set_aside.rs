@@ -4,15 +4,14 @@
 //! offers them to the archive until it has them, in this run or a later one.
 
 use crate::attachments::Attached;
-use crate::folder::Folder;
 use crate::watchdog::Watchdog;
-use crate::{Archive, Attachment, Blob, Cell, Home, Name, Result, checksum};
+use crate::{Archive, Attachment, Blob, Cell, Home, Name, Result, checksum, files, layout};
 use anyhow::{Context, ensure};
 use ironfield_protocol::NodeId;
-use ironfield_protocol::format::Format;
 use std::collections::BTreeSet;
+use std::fs::{self, File};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard};
@@ -99,7 +98,7 @@ impl Archive {
         (has_some || is_listed).then_some(has_some)
     }
 
-    /// Has these attachments archived later, though this host stops. It takes format 3 to outlast its disk too.
+    /// Has these attachments archived later, though this host stops. Another machine keeps them too, in case its disk is lost.
     async fn set_aside(&self, cell: &impl Cell, files: &[Attached]) -> Result<()> {
         if files.iter().all(|it| self.set_aside.shared().contains(&it.name)) {
             return Ok(());
@@ -125,23 +124,19 @@ impl Archive {
     pub async fn keep_aside(&self, name: Name, file: Blob) -> Result<()> {
         ensure!(matches!(name, Name::Attachment(..)), "that is no attachment");
         checksum::verify(name, &file).await.context("an object was damaged on its way")?;
-        let (size, kept_free) = (file.size(), self.kept_free_by_copies());
-        let data = self.set_aside.data.clone();
-        let keep = move |folder: &Folder| match folder.archived_unix_s(name)? {
-            Some(_) => folder.sync(name),
-            None if crate::free_bytes(&data)? < kept_free + size => {
-                Err(io::ErrorKind::StorageFull.into())
-            }
-            None => folder.create(name, &file, 0),
+        // Matches need the disk's reserve, so these files stay well clear of it.
+        let (size, kept_free) = (file.size(), self.store.reserve_bytes / 2 * 3);
+        let (data, path) = (self.set_aside.data.clone(), self.path_aside(name));
+        let keep = move || match crate::free_bytes(&data)? < kept_free + size {
+            true if !path.exists() => Err(io::ErrorKind::StorageFull.into()),
+            _ => files::write(&data, &path, &file),
         };
-        self.aside(size, keep).await?;
+        self.set_aside.disk.run(size, keep).await?;
         self.set_aside.waiting().insert(name);
         Ok(())
     }
 
     pub(crate) async fn keep_offering_what_is_set_aside(&self) {
-        // If this fails, the files only take room.
-        self.aside(0, Folder::clear_private).await.ok();
         loop {
             let has_failed = self.offer_what_is_set_aside().await.is_err();
             tokio::time::sleep(if has_failed { RETRY_AFTER } else { LOOK_EVERY }).await;
@@ -149,37 +144,54 @@ impl Archive {
     }
 
     async fn offer_what_is_set_aside(&self) -> Result<()> {
-        let list = |folder: &Folder| -> io::Result<Vec<_>> {
-            folder.partitions(&[])?.into_iter().map(|it| folder.list(it)).collect()
-        };
-        let found = self.aside(0, list).await?.concat();
+        let (disk, root) = (&self.set_aside.disk, self.set_aside.data.join(FOLDER));
+        let found = disk.run(0, move || files_under(&root, Path::new(layout::REPLAYS))).await?;
+        let found = found.iter().filter_map(|it| layout::name_at(self.store.cell, it.to_str()?));
         self.set_aside.waiting().extend(found);
         self.set_aside.is_listed.store(true, Ordering::Release);
         let mut names = Vec::from_iter(self.set_aside.waiting().clone());
         // A state's bytes go first, so that one which is listed can be downloaded.
         names.sort_by_key(|name| !matches!(name, Name::Attachment(.., Attachment::State(_))));
         for name in names {
-            if let Some(file) = self.aside(0, move |folder| folder.read(name)).await?.found()
+            let [to_read, to_delete] = [(); 2].map(|()| self.path_aside(name));
+            let file =
+                disk.run(0, move || unless_missing(File::open(to_read).and_then(Blob::of_file)));
+            if let Some(file) = file.await?
                 && checksum::verify(name, &file).await.is_some()
             {
                 self.ingest_one(name, file).await?;
             }
-            self.aside(0, move |folder| folder.delete(name)).await?;
+            disk.run(0, move || unless_missing(fs::remove_file(to_delete))).await?;
             self.set_aside.shared().remove(&name);
             self.set_aside.waiting().remove(&name);
         }
         Ok(())
     }
 
-    /// Runs `work`, which reads or writes about this many bytes, in the folder of what is set aside.
-    async fn aside<T: Send + 'static>(
-        &self,
-        bytes: u64,
-        work: impl FnOnce(&Folder) -> io::Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let folder =
-            Folder::open(&self.set_aside.data.join(FOLDER), self.store.cell, self.store.host)?;
-        Ok(self.set_aside.disk.run(bytes, move || work(&folder)).await?)
+    fn path_aside(&self, name: Name) -> PathBuf {
+        self.set_aside.data.join(FOLDER).join(layout::path(self.store.cell, name))
+    }
+}
+
+/// The paths, relative to `root`, of the files at any depth in one of its directories.
+fn files_under(root: &Path, directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for entry in unless_missing(fs::read_dir(root.join(directory)))?.into_iter().flatten() {
+        let entry = entry?;
+        let path = directory.join(entry.file_name());
+        files.extend(if entry.file_type()?.is_dir() {
+            files_under(root, &path)?
+        } else {
+            vec![path]
+        });
+    }
+    Ok(files)
+}
+
+fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
     }
 }
 
@@ -187,7 +199,7 @@ impl Archive {
 fn other_machines(cell: &impl Cell) -> Vec<NodeId> {
     let mut hosts = cell.keepers();
     let own = hosts.iter().find(|it| it.id == cell.me()).cloned();
-    let Some(own) = own.filter(|_| cell.format() >= Format(3)) else { return Vec::new() };
+    let Some(own) = own else { return Vec::new() };
     hosts.retain(|it| it.machine != own.machine);
     hosts.sort_by_key(|it| (it.is_suspect, it.is_leaving, it.zone == own.zone, it.id < own.id));
     hosts.iter().map(|it| it.id).collect()

@@ -1,8 +1,7 @@
 //! Runs calls to a disk that may hang, so that nobody waits for it for long.
 //!
 //! A call that hangs cannot be cancelled, and keeps its thread. So a disk gets only a share of the
-//! threads, and while any call is overdue, every call fails at once. To its peers the host then looks
-//! like one whose disk gives errors.
+//! threads, and while any call is overdue, every call fails at once.
 
 use std::collections::BTreeSet;
 use std::io;

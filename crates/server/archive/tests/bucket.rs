@@ -58,13 +58,13 @@ async fn a_bucket_keeps_the_first_version_of_a_small_object_and_of_one_sent_in_p
     #[allow(deprecated)]
     let _already_installed = rustls::crypto::ring::default_provider().install_default();
     let (archive, scratch) = ("s3://bucket/league", root.path().to_owned());
-    let location = Location { archive, cell: CellId(0), host: NodeId(1), scratch };
+    let location = Location { archive, keys: None, cell: CellId(0), host: NodeId(1), scratch };
     let mut store = Store::open(location, Faults::none()).unwrap();
     // Archiving must work on a disk that is down to its reserve.
     store.reserve_bytes = u64::MAX;
     for (id, len) in [(1, 100), (2, 6 << 20)] {
         let name = Name::Replay(MatchId([id; 16]));
-        let put = async |byte| store.put(name, replay(byte, len, root.path()), 0).await;
+        let put = async |byte| store.put(name, replay(byte, len, root.path())).await;
         put(1).await.unwrap();
         let first = store.checksum_of(name).await.unwrap();
         put(1).await.unwrap();

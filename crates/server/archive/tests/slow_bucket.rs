@@ -84,11 +84,12 @@ async fn a_long_download_succeeds_and_many_streams_are_listed_in_time() {
     #[allow(deprecated)]
     let _already_installed = rustls::crypto::ring::default_provider().install_default();
     let (archive, scratch) = ("s3://bucket", std::env::temp_dir());
-    let location = Location { archive, cell: CellId(0), host: NodeId(1), scratch };
+    let location = Location { archive, keys: None, cell: CellId(0), host: NodeId(1), scratch };
     let store = Store::open(location, Faults::none()).unwrap();
 
     let began = Instant::now();
-    let listed = store.next_batches(&[CellId(0)], &BTreeMap::new(), 1).await.unwrap();
+    let listed = store.streams_of(&[CellId(0)]).await.unwrap().into_iter().collect();
+    let listed = store.next_batches(listed, &BTreeMap::new(), 1).await.unwrap();
     let listed = listed.iter().filter(|(_, batches)| batches.is_some()).count() as u64;
     let (took, replay) = (began.elapsed(), store.get(Name::Replay(MatchId::default())).await);
     let is_downloaded = replay.is_ok_and(|replay| replay.found().is_some());
@@ -98,7 +99,7 @@ async fn a_long_download_succeeds_and_many_streams_are_listed_in_time() {
     let upload = async |len| {
         let covered = vec![8; len];
         let file = [&covered[..], blake3::hash(&covered).as_bytes()].concat();
-        store.put(Name::Replay(MatchId::default()), Blob::Memory(file.into()), 0).await
+        store.put(Name::Replay(MatchId::default()), Blob::Memory(file.into())).await
     };
     futures_util::future::try_join_all([1_000_000; 4].map(&upload)).await.unwrap();
     assert!(upload(1000).await.is_err());

@@ -61,10 +61,7 @@ pub struct Helpers {
     pub log: Sender<Order>,
     pub jobs: Jobs,
     pub board: Board,
-    pub on_disk_checked: OnDiskChecked,
 }
-
-pub type OnDiskChecked = Box<dyn Fn(&BTreeSet<NodeId>, bool) -> io::Result<()> + Send>;
 
 /// The state of the replica thread.
 pub struct Driver {
@@ -89,8 +86,7 @@ pub struct Driver {
     listings: Listings,
     /// The processor time that surveys have taken.
     time_on_surveys: Duration,
-    /// How many hosts had checked the disk when that was last reported, and whether it was old.
-    disk_checks: (usize, bool),
+
     publish_due: Time,
     count_groups_due: Time,
     census: Option<Census>,
@@ -127,7 +123,6 @@ impl Driver {
             calls_made: 0,
             listings: Listings::default(),
             time_on_surveys: Duration::ZERO,
-            disk_checks: (0, false),
             publish_due: Time::ZERO,
             count_groups_due: Time::ZERO,
             census: None,
@@ -158,7 +153,6 @@ impl Driver {
                 return self.membership.on_removed();
             }
             self.record_founding();
-            self.report_disk_checks();
             while let Some(effect) = self.core.poll() {
                 self.perform(effect);
             }
@@ -170,7 +164,6 @@ impl Driver {
                 self.helpers.board.publish(self.core.stats(), self.time_on_surveys);
                 self.helpers.board.publish_given_up(self.core.given_up());
                 self.helpers.board.publish_recorded_hosts(self.core.recorded_hosts());
-                self.helpers.board.publish_admitted(self.core.is_admitted());
                 if let Some(are_stalled) = self.helpers.jobs.scan_reads.is_stalled() {
                     self.core.handle(now, Input::ScansStalled(are_stalled));
                 }
@@ -245,16 +238,6 @@ impl Driver {
             self.knows_founding = true;
             self.membership.set_founding(founding);
             self.order(Order::Own(self.membership.view().me().identity()));
-        }
-    }
-
-    fn report_disk_checks(&mut self) {
-        let (hosts, is_old) = (self.core.disk_checked_by(), self.core.has_owned_up());
-        if self.disk_checks != (hosts.len(), is_old) {
-            self.disk_checks = (hosts.len(), is_old);
-            if let Err(error) = (self.helpers.on_disk_checked)(hosts, is_old) {
-                tracing::error!(%error, "cannot record yet that the disk is old");
-            }
         }
     }
 

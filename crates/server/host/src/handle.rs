@@ -114,11 +114,6 @@ impl Handle {
         self.board.recorded_hosts()
     }
 
-    /// Whether enough others have recorded this host that it may be given data.
-    pub fn is_admitted(&self) -> bool {
-        self.board.is_admitted()
-    }
-
     /// The processor time that the replica thread has used, other than for listings, searches and other surveys.
     pub fn processor_time(&self) -> std::time::Duration {
         self.board.processor_time()

@@ -27,13 +27,11 @@ pub use archive::{ArchiveJob, EvidenceJob, Question, Receipt};
 pub use handle::Handle;
 
 use ironfield_core_host::{Host, Marker, Restored};
-use ironfield_protocol::NodeId;
 use ironfield_server_membership::Membership;
 use ironfield_server_net::{Faults, Keys, LocalHost, clock};
 use ironfield_server_storage::wal::{Found, Wal};
 use ironfield_server_storage::{DataDir, Disk, OpenError, Switches};
 use marker::MarkerFile;
-use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -89,14 +87,8 @@ pub enum StartError {
 /// Reads the data directory and starts the host's threads.
 ///
 /// `archiver` is called on a background thread with each job for the archive, and may take its time.
-/// `on_unproven_disk` is called if the disk may be a backup, before anything is written that would hide that.
-/// It is told whether the disk is known to be one. If it fails, so does the start.
-/// `on_disk_checked` is called likewise, on the replica thread, whenever more hosts have said how far the disk had come.
-/// It is told all those so far, and whether they have shown it to be old.
 pub fn start(
     config: Config,
-    on_unproven_disk: impl FnOnce(bool) -> io::Result<()>,
-    on_disk_checked: impl Fn(&BTreeSet<NodeId>, bool) -> io::Result<()> + Send + 'static,
     archiver: impl Fn(ArchiveJob) + Send + Sync + 'static,
 ) -> Result<Handle, StartError> {
     let Config { mut replica, data, listener, membership, keys, faults, tuning } = config;
@@ -108,13 +100,9 @@ pub fn start(
     let marker_path = marker::path(me.cluster, me.cell, replica.id);
     let (marker_file, marker) = open_marker(marker_path.clone(), &faults).unzip();
     restored.marker(marker.unwrap_or_else(|| marker::read_held(&marker_path)));
-    let (is_proven, is_old) = (restored.is_proven(), restored.is_old());
     let core = Host::new(replica, restored, clock::now());
     if let Some(unreadable) = core.halted() {
         return Err(OpenError::from(unreadable.clone()).into());
-    }
-    if !is_proven {
-        on_unproven_disk(is_old)?;
     }
     membership.versions().advance_to(core.format());
 
@@ -144,13 +132,7 @@ pub fn start(
         keys,
         faults,
     };
-    let helpers = driver::Helpers {
-        inbox,
-        log,
-        jobs,
-        board: board.clone(),
-        on_disk_checked: Box::new(on_disk_checked),
-    };
+    let helpers = driver::Helpers { inbox, log, jobs, board: board.clone() };
     let driver = driver::Driver::new(core, poll, network, helpers)?;
 
     let thread = std::thread::Builder::new().name("replica".into()).spawn(move || {

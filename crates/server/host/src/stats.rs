@@ -4,7 +4,6 @@ use crate::disk_stalls::DiskStalls;
 use ironfield_core_host::{GroupSize, Stats};
 use ironfield_protocol::NodeId;
 use ironfield_server_net::clock;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -37,7 +36,6 @@ pub struct Board {
     group_sizes: Arc<Mutex<Vec<GroupSize>>>,
     given_up: Arc<Mutex<Vec<NodeId>>>,
     recorded_hosts: Arc<Mutex<Option<Vec<NodeId>>>>,
-    is_admitted: Arc<AtomicBool>,
     /// What the replica thread had used when it last published.
     processor_time: Arc<Mutex<Duration>>,
     levels: Arc<[(metrics::Gauge, Read)]>,
@@ -52,7 +50,6 @@ impl Board {
             group_sizes: Arc::default(),
             given_up: Arc::default(),
             recorded_hosts: Arc::default(),
-            is_admitted: Arc::default(),
             processor_time: Arc::default(),
             levels: LEVELS.iter().map(|&(name, read)| (metrics::gauge!(name), read)).collect(),
             counts: COUNTS.iter().map(|&(name, read)| (metrics::counter!(name), read)).collect(),
@@ -94,14 +91,6 @@ impl Board {
 
     pub fn recorded_hosts(&self) -> Option<Vec<NodeId>> {
         self.recorded_hosts.lock().expect("no holder panics").clone()
-    }
-
-    pub fn publish_admitted(&self, is_admitted: bool) {
-        self.is_admitted.store(is_admitted, Relaxed);
-    }
-
-    pub fn is_admitted(&self) -> bool {
-        self.is_admitted.load(Relaxed)
     }
 
     pub fn latest(&self) -> Stats {

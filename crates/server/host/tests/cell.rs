@@ -42,13 +42,7 @@ fn start(root: &Path, id: u32, knows: &[&Running]) -> Running {
         tuning,
     };
     let (archiver, archive) = mpsc::channel();
-    let handle = ironfield_server_host::start(
-        config,
-        |_| Ok(()),
-        |_, _| Ok(()),
-        move |job| drop(archiver.send(job)),
-    )
-    .unwrap();
+    let handle = ironfield_server_host::start(config, move |job| drop(archiver.send(job))).unwrap();
     Running { handle, seed, membership, archive }
 }
 

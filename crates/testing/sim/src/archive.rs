@@ -1,6 +1,6 @@
-//! Drives one host's real [`Archiver`] against simulated folders or a simulated bucket.
+//! Drives one host's real [`Archiver`] against a simulated store.
 //!
-//! A write fails when the archive is down or its host is out of reach. Matches often end after the
+//! A write fails when the store is down. Matches often end after the
 //! planned faults are over, so a host's first few jobs also meet a [`WriteFailure`] of their own.
 
 use crate::machine::{machine_of, node};
@@ -8,7 +8,7 @@ use crate::sim::World;
 use bytes::Bytes;
 use fastrand::Rng;
 use ironfield_core_archive::{
-    Archiver, Attachment, Content, Effect, Ended, Head, Keeper, Name, RequestId, Storage, WriteId,
+    Archiver, Attachment, Content, Effect, Ended, Head, Keeper, Name, RequestId, WriteId,
 };
 use ironfield_core_host::{Done, EvidenceKind, EvidenceTask, SnapshotTask};
 use ironfield_protocol::api::MatchStatus;
@@ -52,10 +52,6 @@ enum Job {
 /// A fault that makes some writes of one kind of object fail, until a job finishes.
 struct WriteFailure {
     hits: fn(Name) -> bool,
-    /// Whether it is this host's own write that fails, or the writes to the others.
-    is_local: bool,
-    /// A host to which writes succeed all the same.
-    spared: Option<usize>,
     /// Whether the object is stored and only the answer is lost.
     lands: bool,
 }
@@ -69,16 +65,10 @@ pub struct ArchiveDriver {
     rng: Rng,
 }
 
-/// Chooses the kind of archive for a seed. One seed in four uses a bucket, and the rest use
-/// folders.
-pub fn storage(seed: u64) -> Storage {
-    if seed % 4 == 3 { Storage::Bucket } else { Storage::Folders }
-}
-
 impl ArchiveDriver {
     /// `seed` must be new at each start, since it also names the host's stream of the feed.
-    pub fn new(machine: usize, seed: u64, world: &World) -> ArchiveDriver {
-        let core = Archiver::new(node(machine), storage(world.scenario.seed), seed);
+    pub fn new(machine: usize, seed: u64) -> ArchiveDriver {
+        let core = Archiver::new(node(machine), seed);
         let (jobs, rng) = (BTreeMap::new(), Rng::with_seed(seed));
         ArchiveDriver { machine, core, jobs, write_failure: None, write_failures: 0, rng }
     }
@@ -111,22 +101,17 @@ impl ArchiveDriver {
         self.core.set_keepers((0..world.roster()).map(keeper).collect());
         if self.write_failures < WRITE_FAILURES_MAX && self.rng.bool() {
             self.write_failures += 1;
-            self.write_failure = Some(self.draw_write_failure(world.roster()));
+            self.write_failure = Some(self.draw_write_failure());
         }
     }
 
-    fn draw_write_failure(&mut self, hosts: usize) -> WriteFailure {
+    fn draw_write_failure(&mut self) -> WriteFailure {
         let kinds: [fn(Name) -> bool; 3] = [
             |name| matches!(name, Name::Replay(_) | Name::Snapshot(..) | Name::Attachment(..)),
             |name| matches!(name, Name::Status(_)),
             |name| matches!(name, Name::Batch { .. }),
         ];
-        WriteFailure {
-            hits: kinds[self.rng.usize(..kinds.len())],
-            is_local: self.rng.u8(..3) == 0,
-            spared: (self.rng.u8(..3) == 0).then(|| self.rng.usize(..hosts)),
-            lands: self.rng.u8(..4) == 0,
-        }
+        WriteFailure { hits: kinds[self.rng.usize(..kinds.len())], lands: self.rng.u8(..4) == 0 }
     }
 
     pub fn perform(&mut self, write: Write, world: &mut World) {
@@ -144,53 +129,42 @@ impl ArchiveDriver {
     }
 
     fn write(&mut self, id: WriteId, name: Name, content: Content<Bytes>, world: &mut World) {
-        let (target, is_local) = (machine_of(id.host), id.host == node(self.machine));
-        let arrives = !world.archive_down && (is_local || world.net.reaches(self.machine, target));
-        let write_failure = self.write_failure.as_ref().filter(|write_failure| {
-            (write_failure.hits)(name)
-                && write_failure.is_local == is_local
-                && write_failure.spared != Some(target)
-        });
+        let arrives = !world.archive_down;
+        let write_failure = self.write_failure.as_ref().filter(|it| (it.hits)(name));
         if arrives && write_failure.is_none_or(|write_failure| write_failure.lands) {
-            world.oracle.on_archive_write(target, name, &content, storage(world.scenario.seed));
+            world.oracle.on_archive_write(name, &content);
         }
         self.core.on_written(id, arrives && write_failure.is_none());
     }
 
     pub fn poll(&mut self, world: &mut World) -> Option<Next> {
-        loop {
-            match self.core.poll()? {
-                Effect::Write { write, name, content } => {
-                    let takes = Duration::from_millis(self.rng.u64(..30));
-                    return Some(Next::Write(takes, Write::Object { id: write, name, content }));
-                }
-                Effect::Tell { host, stream, head } => {
-                    return Some(Next::Write(
-                        Duration::from_millis(1),
-                        Write::Head { host, stream, head },
-                    ));
-                }
-                Effect::Stored { .. } => {}
-                Effect::Finished { request, is_safe } => {
-                    let job = self.jobs.remove(&request).expect("a request finishes once");
-                    self.write_failure = None;
-                    return Some(Next::Finished(match job {
-                        Job::Match(room) => {
-                            if is_safe && storage(world.scenario.seed) == Storage::Bucket {
-                                world.oracle.check_is_heard_of(room);
-                            }
-                            world.oracle.on_archive_verdict(room, is_safe);
-                            Done::Archived { room, ok: is_safe }
+        match self.core.poll()? {
+            Effect::Write { write, name, content } => {
+                let takes = Duration::from_millis(self.rng.u64(..30));
+                Some(Next::Write(takes, Write::Object { id: write, name, content }))
+            }
+            Effect::Tell { host, stream, head } => {
+                Some(Next::Write(Duration::from_millis(1), Write::Head { host, stream, head }))
+            }
+            Effect::Finished { request, is_safe } => {
+                let job = self.jobs.remove(&request).expect("a request finishes once");
+                self.write_failure = None;
+                Some(Next::Finished(match job {
+                    Job::Match(room) => {
+                        if is_safe {
+                            world.oracle.check_is_heard_of(room);
                         }
-                        Job::Evidence(task) => {
-                            if is_safe {
-                                world.oracle.on_evidence_archived(task);
-                            }
-                            Done::EvidenceArchived { task, ok: is_safe }
+                        world.oracle.on_archive_verdict(room, is_safe);
+                        Done::Archived { room, ok: is_safe }
+                    }
+                    Job::Evidence(task) => {
+                        if is_safe {
+                            world.oracle.on_evidence_archived(task);
                         }
-                        Job::Snapshot(task) => Done::SnapshotArchived { task, ok: is_safe },
-                    }));
-                }
+                        Done::EvidenceArchived { task, ok: is_safe }
+                    }
+                    Job::Snapshot(task) => Done::SnapshotArchived { task, ok: is_safe },
+                }))
             }
         }
     }

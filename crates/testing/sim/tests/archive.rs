@@ -8,7 +8,7 @@ use script::*;
 
 #[test]
 fn a_match_waits_on_its_replicas_for_writes_that_fail() {
-    cov_mark::check!(too_few_machines_took_a_copy);
+    cov_mark::check!(a_replay_or_a_status_was_not_stored);
     cov_mark::check!(a_batch_of_the_feed_was_not_stored);
     sweep(3, 24, |scenario, _| {
         scenario.config.linger = ms(2000);
@@ -20,7 +20,6 @@ fn a_match_waits_on_its_replicas_for_writes_that_fail() {
 
 #[test]
 fn a_leader_dies_while_it_archives_with_a_follower_down() {
-    cov_mark::check!(an_object_was_stored_short_of_a_copy);
     sweep(3, 24, |scenario, step| {
         scenario.config.linger = ms(4000);
         scenario.matches[0].end_at = Some(ms(3000));

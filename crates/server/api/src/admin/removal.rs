@@ -1,6 +1,6 @@
 //! Removing a node, and the evidence that no turn, replay or result is lost with a host.
 //!
-//! [`RemovalCase`] judges what the hosts' cores say of the groups, and [`Testimony`] what their archives say.
+//! [`RemovalCase`] judges what the hosts' cores say of the groups, and [`Testimony`] shows which hosts have restarted.
 
 use crate::admin::{ensure_stopped, in_doubt, nothing_changed};
 use crate::cell::health::{Evidence, listed};
@@ -44,13 +44,13 @@ pub async fn remove(node: &Node, id: NodeId, run: RunId) -> Result<()> {
     }
 }
 
-/// Takes a stopped host, whose removal has been decided, out of the archive's roster and the list of members.
+/// Takes a stopped host, whose removal has been decided, out of the list of members, and tells the store.
 pub async fn forget(node: &Node, id: NodeId, run: RunId) -> Result<()> {
     if !Inquiry::hold(node, id).await.case().is_recorded() {
         return Err(in_doubt(format_args!("not every host takes host {id} for removed")));
     }
     node.ensure_same_run(id, run).await?;
-    node.host()?.archive.forget(id).await.map_err(failed)?;
+    node.host()?.archive.record_removal(id).await.map_err(failed)?;
     node.ensure_same_run(id, run).await?;
     node.membership.update(|view| view.forget(id));
     tracing::info!(host = %id, "a host has been removed");
@@ -171,31 +171,13 @@ impl Inquiry {
             None if case.has_nothing_to_lose() => return None,
             None => None,
         };
-        let of_archive = Testimony::last_copies(&self.testimonies).map(|hosts| {
-            let why = match hosts.is_empty() {
-                true => "no running host has compared its folder with it".into(),
-                false => format!(
-                    "the folders of host(s) {} are damaged, gone or not in use, or may have been replaced since it last checked them",
-                    listed(&hosts)
-                ),
-            };
-            format!("host {id} may have the last copies of archived matches, since {why}")
-        });
-        let why = of_archive.or(of_groups);
-        let Some(own) = self.evidence.report_of(id) else {
-            return why.map(|why| {
-                format!(
-                    "{why}. Start it until `health` has nothing to say of the archive; or, if its disk is \
-                     gone for good, run `ironfield admin accept-loss {id}` first"
-                )
-            });
-        };
-        let has_folder = self.testimonies.values().any(|it| it.is_folder);
-        own.archive_problem
-            .as_ref()
-            .filter(|_| has_folder)
-            .map(|it| format!("host {id} {it}"))
-            .or(why)
+        let why = of_groups?;
+        Some(match self.evidence.report_of(id) {
+            Some(_) => why,
+            None => format!(
+                "{why}. Start it; or, if its disk is gone for good, run `ironfield admin accept-loss {id}` first"
+            ),
+        })
     }
 
     /// A group drops a replica only once a fourth host has taken its place.
@@ -205,14 +187,12 @@ impl Inquiry {
 
     /// Has the cell's register record the removal.
     pub async fn record(&self, node: &Node) -> Result<()> {
-        // An `accept-loss` whose node died may have told only the hosts' cores.
-        node.accept_lost_folder(self.id, false).await?;
         let case = self.case();
         if case.is_recorded() { Ok(()) } else { node.call_hosts(case.call()).await }
     }
 }
 
-/// Asks a host what its archive knows that bears on the removal of another.
+/// Asks a host what it knows that bears on the removal of another.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Testify(NodeId);
 
@@ -221,6 +201,6 @@ impl Rpc for Testify {
     type Response = Testimony;
 
     async fn handle(self, node: &Node) -> Result<Testimony> {
-        Ok(node.host()?.archive.testify(node, self.0).await)
+        Ok(node.host()?.archive.testify(self.0))
     }
 }

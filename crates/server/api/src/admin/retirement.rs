@@ -274,9 +274,6 @@ impl Rpc for ConfirmEmpty {
                 "part of the feed is missing; `ironfield admin health` in that cell says what to do",
             ));
         }
-        if let Some(problem) = host.archive.read_back_problem() {
-            return Err(Error::conflict(format_args!("it {problem}")));
-        }
         let token = fastrand::u64(..);
         if is_sealed {
             host.archive.store().leave_token(token).await.map_err(archive::failed)?;

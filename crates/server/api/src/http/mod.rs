@@ -141,7 +141,6 @@ fn rpcs() -> Vec<Route> {
         route::<crate::rpc::clocks::ReadClock>(),
         route::<cluster::Scrape>(),
         route::<create::Deliver>(),
-        route::<results::ListBatches>(),
         route::<crate::rpc::roll_call::KnownHosts>(),
         route::<results::ReadResults>(),
         route::<crate::admin::retirement::ConfirmEmpty>(),
@@ -161,11 +160,6 @@ fn rpcs() -> Vec<Route> {
         route::<crate::matches::announcements::Announce>(),
         route::<officials::Officiate>(),
         route::<peers::NewsFor>(),
-        route::<peers::VersionsOf>(),
-        route::<peers::ChecksumOf>(),
-        route::<peers::Compare>(),
-        route::<peers::CutOffsOf>(),
-        route::<peers::DateOfCutOffs>(),
         route::<peers::HearHead>(),
         route::<peers::ReportHeads>(),
         route::<peers::Locate>(),
@@ -174,13 +168,10 @@ fn rpcs() -> Vec<Route> {
         route::<saves::AddFork>(),
         route::<saves::EnsureUpgraded>(),
         route::<saves::ListForks>(),
-        route::<saves::OwnForks>(),
         route::<search::ArchivedStatus>(),
         route::<search::SearchCell>(),
         route::<search::SearchReplicas>(),
         route::<search::SearchStore>(),
-        transfer::<peers::Get>(),
-        transfer::<peers::Put>(),
         transfer::<peers::KeepAside>(),
         transfer::<replays::Assemble>(),
         transfer::<replays::Download>(),
@@ -209,5 +200,11 @@ async fn metrics(State(node): Shared) -> String {
 fn layouts_are_as_recorded() {
     ironfield_layout_test::check_sent("api", |layouts| {
         rpcs().iter().for_each(|route| (route.add_layout)(layouts));
+        // Hosts of format 3 make these calls only if their archive is in folders.
+        let calls = ["checksum", "compare", "cut-offs", "date-of-cut-offs", "forks", "versions"];
+        for name in calls.map(|it| format!("archive-{it}")).into_iter().chain(["batches".into()]) {
+            layouts.retire(&format!("question {name}")).retire(&format!("answer to {name}"));
+        }
+        layouts.retire("transfer archive-get").retire("transfer archive-put");
     });
 }

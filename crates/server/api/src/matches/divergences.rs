@@ -37,12 +37,12 @@ impl Node {
                 let SnapshotClaim { hash, digest, len, .. } = stored.header.claim;
                 // The bytes go first, so that a state which is listed can be downloaded.
                 let (name, packed) = (Attachment::state(digest), job.packed.clone());
-                files.push(Attached::new(self, room, name, packed).await?);
+                files.push(Attached::new(room, name, packed).await?);
                 let state = SideState { seats, hash, digest, len };
                 (Attachment::Claim(turn, side), serde_json::to_vec(&state)?)
             }
         };
-        files.push(Attached::new(self, room, name, json.into()).await?);
+        files.push(Attached::new(room, name, json.into()).await?);
         archive.attach_only_copies(self, &files, slots).await
     }
 

@@ -113,15 +113,14 @@ impl Transfer for Download {
         };
         let (archive, began) = (&node.host()?.archive, Instant::now());
         let failure = tokio::select! {
-            stored = archive.get_own(node, name) => match stored {
+            stored = archive.store().get(name) => match stored {
                 Ok(Lookup::Found(file)) => return Ok(Some(file)),
                 other => other.err(),
             },
             Ok(file) = from_replicas_instead => return Ok(file),
         };
-        // There is no time to wait for a silent bucket twice, and no other host has a copy of its own.
-        let mut silence =
-            failure.filter(|_| !archive.store().is_folder() && began.elapsed() > FAILOVER_TIMEOUT);
+        // There is no time to wait for a silent store twice.
+        let mut silence = failure.filter(|_| began.elapsed() > FAILOVER_TIMEOUT);
         let deadline = Instant::now() + FAILOVER_TIMEOUT;
         loop {
             let answer = ask_leader().await;

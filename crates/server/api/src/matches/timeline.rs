@@ -101,7 +101,7 @@ impl Node {
         if bytes.len() <= ENCLOSED_BYTES_MAX {
             return Ok([(Attachment::Network, bytes)].into());
         }
-        self.host()?.archive.attach(self, id, Attachment::Network, bytes).await.map_err(failed)?;
+        self.host()?.archive.attach(id, Attachment::Network, bytes).await.map_err(failed)?;
         Ok([].into())
     }
 

@@ -31,11 +31,6 @@ pub trait Transfer: Serialize + DeserializeOwned + Clone + Send + Sync + 'static
     #[cfg_attr(not(test), expect(dead_code))]
     const SINCE: Format = Format::FLOOR;
 
-    /// Whether the file that comes back may take the caller's reserve of disk space.
-    fn may_use_reserve(&self) -> bool {
-        false
-    }
-
     /// Takes the file that was sent, if any, and returns the file to send back, if any.
     fn handle(
         self,
@@ -120,7 +115,7 @@ impl Node {
                 return Ok(Err(Error(response.json().await?)));
             }
             let chunks = response.bytes_stream().err_into::<anyhow::Error>();
-            let keep_free = if request.may_use_reserve() { 0 } else { self.reserve_bytes() };
+            let keep_free = self.reserve_bytes();
             let file = match streaming::spool(chunks, &self.scratch, keep_free).await {
                 // A failure of this node's own disk says nothing about the peer.
                 Err(error) if error.is::<io::Error>() => {

@@ -4,6 +4,7 @@
 //! it lacks are read. It also drops the entries of statuses that are gone, since they have players' ids.
 
 use super::Manifest;
+use crate::layout::REPLAYS;
 use crate::{Archive, Cell, Lookup, Name, Result, blocking, read_json};
 use anyhow::ensure;
 use futures_util::{StreamExt, stream};
@@ -12,39 +13,37 @@ use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
 use std::collections::BTreeSet;
 
-const FOLDER_READS_AT_ONCE: usize = 2;
-const BUCKET_READS_AT_ONCE: usize = 48;
+const READS_AT_ONCE: usize = 48;
 
 const IS_DAMAGED: &str = "a status is damaged";
 
 impl Archive {
     pub(super) async fn compare_index(&self, cell: &impl Cell) -> Result<()> {
-        if !self.store.is_folder() {
-            // A bucket charges for a listing, which would be in vain.
-            let damaged = self.index.state().damaged;
-            if let Some(name) = damaged {
-                ensure!(!matches!(self.read_status(name).await?, Lookup::Unreadable), IS_DAMAGED);
-            }
-            let end = self.end_of_feed(cell).await?;
-            self.index.state().manifest.cursor = end;
+        // A bucket charges for a listing, which would be in vain.
+        let damaged = self.index.state().damaged;
+        if let Some(name) = damaged {
+            ensure!(!matches!(self.read_status(name).await?, Lookup::Unreadable), IS_DAMAGED);
         }
-        let (is_confirmed, indexed) = (self.store.is_confirmed(), self.indexed().await?);
-        let mut are_listed = vec![false; indexed.len()];
-        let is_lacking = |name| {
-            let place = version_of(name).map(|it| indexed.binary_search(&it));
-            place.is_some_and(|place| place.map(|at| are_listed[at] = true).is_err())
-        };
-        let lacking = self.store.dated_names(cell.inherited(), is_lacking).await?;
-        // A folder that is being filled is compared again afterwards.
-        if is_confirmed {
-            ensure!(self.store.is_in_place().await?, "the archive is not in its place");
-            let gone = indexed.into_iter().zip(are_listed).filter(|it| !it.1).map(|it| it.0);
-            let gone = Vec::from_iter(gone);
-            // An entry too many hides no match.
-            if let Err(error) = self.drop_entries(&gone).await {
-                let error = crate::bucket::cause_of(&error);
-                tracing::warn!(error, "the search index still has matches that have expired");
-            }
+        let end = self.end_of_feed().await?;
+        self.index.state().manifest.cursor = end;
+        let indexed = self.indexed().await?;
+        let (mut are_listed, mut lacking) = (vec![false; indexed.len()], Vec::new());
+        for owner in self.cells(cell) {
+            let listed = self.store.visit(REPLAYS, owner, |_, name, unix_s| {
+                match name.and_then(version_of).map(|it| indexed.binary_search(&it)) {
+                    Some(Ok(at)) => are_listed[at] = true,
+                    Some(Err(_)) => lacking.extend(name.map(|name| (unix_s, name))),
+                    None => {}
+                }
+            });
+            listed.await?;
+        }
+        self.store.ensure_in_place().await?;
+        let gone = indexed.into_iter().zip(are_listed).filter(|it| !it.1).map(|it| it.0);
+        // An entry too many hides no match.
+        if let Err(error) = self.drop_entries(&Vec::from_iter(gone)).await {
+            let error = crate::bucket::cause_of(&error);
+            tracing::warn!(error, "the search index still has matches that have expired");
         }
         self.add_statuses(lacking).await
     }
@@ -56,10 +55,8 @@ impl Archive {
             Ok(lacking.into_iter().rev())
         });
         let read = |(_, name)| async move { (name, self.read_status(name).await) };
-        let width =
-            if self.store.is_folder() { FOLDER_READS_AT_ONCE } else { BUCKET_READS_AT_ONCE };
         let (mut statuses, mut damaged) =
-            (stream::iter(lacking.await?).map(read).buffer_unordered(width), None);
+            (stream::iter(lacking.await?).map(read).buffer_unordered(READS_AT_ONCE), None);
         while let Some((name, status)) = statuses.next().await {
             match status? {
                 Lookup::Found(status) => self.index.state().manifest.tail.add(&status),
@@ -119,7 +116,7 @@ impl Archive {
                 continue;
             }
             if let Some(new) = rest.as_file(fastrand::u64(..), file.written_unix_s) {
-                self.write_to_index(&new.number.to_string(), &rest.bytes).await?;
+                self.store.write_index_file(&new.number.to_string(), &rest.bytes).await?;
                 self.index.state().manifest.files.insert(new);
             }
             self.drop_file(file).await;
@@ -127,7 +124,7 @@ impl Archive {
         self.delete_unlisted_files().await
     }
 
-    /// A host leaves such files if it stops before it saves the manifest, or keeps a bucket's index beside another.
+    /// A host leaves such files if it stops before it saves the manifest, or keeps the index beside another.
     /// If it still needs one, it makes that again.
     async fn delete_unlisted_files(&self) -> Result<()> {
         let mut unlisted = BTreeSet::from_iter(self.store.index_files().await?);
@@ -140,7 +137,7 @@ impl Archive {
 }
 
 /// What the object is, if it is a status.
-pub(super) fn version_of(name: Name) -> Option<(MatchId, Version)> {
+fn version_of(name: Name) -> Option<(MatchId, Version)> {
     match name {
         Name::Status(id) => Some((id, Version::Result)),
         Name::CutOffStatus(_, id, turns) => Some((id, Version::CutOff(turns))),

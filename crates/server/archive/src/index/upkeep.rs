@@ -1,13 +1,11 @@
-//! Keeps the index up to date. A folder's gets each status as that is written, and a bucket's follows the feed.
+//! Keeps the index up to date, by following the feed.
 //!
 //! Now and then it is also [compared](super::comparison) with a listing of the store.
 
-use super::comparison::version_of;
 use super::{Manifest, indexers};
-use crate::identity::Stage;
-use crate::layout::INDEX;
-use crate::store::Standing;
-use crate::{Archive, Blob, Cell, Keeper, Name, PAGE_EVENTS, Result, read_json};
+use crate::store::Horizon;
+use crate::{Archive, Cell, PAGE_EVENTS, Result};
+use futures_util::future::try_join_all;
 use ironfield_core_search::{IndexFile, Tail};
 use ironfield_protocol::api::FeedEvent;
 use ironfield_protocol::frame;
@@ -19,20 +17,22 @@ const MANIFEST: &str = "manifest";
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 const SAVE_EVERY: Duration = Duration::from_secs(600);
 
-/// Listing a folder is free. A bucket's index must not be further behind than the feed is kept.
-const FOLDER_COMPARED_EVERY_S: u64 = 3600;
-const BUCKET_COMPARED_EVERY_S: u64 = 7 * DAY_S;
+/// The index must not be further behind than the feed is kept.
+const COMPARED_EVERY_S: u64 = 7 * DAY_S;
 const DAY_S: u64 = 24 * 3600;
 
 /// A comparison that fails is repeated after the first of these, which doubles up to the second.
 const RETRY_AFTER_MIN: Duration = Duration::from_secs(1);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(15);
 
-/// A host keeps a bucket's index once it has been the best indexer for this long, so a restart moves nothing.
+/// A host keeps the index once it has been the best indexer for this long, so a restart moves nothing.
 const TAKEN_OVER_AFTER: Duration = Duration::from_secs(60);
 
 /// After this long, a comparison takes the index past a batch of the feed that cannot be read.
 const HELD_UP_MAX: Duration = Duration::from_secs(120);
+
+/// The horizon is read this often, or twice in each retention if that is shorter.
+const HORIZON_EVERY_MAX: Duration = Duration::from_secs(3600);
 
 /// One spell in which this host keeps the index.
 struct Upkeep {
@@ -43,17 +43,9 @@ struct Upkeep {
     held_up_since: Option<Instant>,
     compare_from: Instant,
     retry_after: Duration,
-    /// How things stood before the last comparison.
-    compared_among: Option<Company>,
-}
-
-/// After any change in this, a folder's index may be relied on for statuses that were never sent to its host, since
-/// hosts that share the folder have put them there.
-#[derive(PartialEq)]
-struct Company {
-    hosts: Vec<Keeper>,
-    stage: Stage,
-    standing: Standing,
+    /// The store has no match from before this time.
+    horizon: u64,
+    horizon_read_at: Option<Instant>,
 }
 
 impl Upkeep {
@@ -65,28 +57,13 @@ impl Upkeep {
             held_up_since: None,
             compare_from,
             retry_after,
-            compared_among: None,
+            horizon: 0,
+            horizon_read_at: None,
         }
     }
 }
 
 impl Archive {
-    /// Stores a new object in this host's store.
-    pub async fn take(&self, name: Name, blob: Blob, archived_unix_s: u64) -> Result<()> {
-        self.store.put(name, blob.clone(), archived_unix_s).await?;
-        self.note_arrival(name, blob).await;
-        Ok(())
-    }
-
-    pub(crate) async fn note_arrival(&self, name: Name, blob: Blob) {
-        if self.store.is_folder() && version_of(name).is_some() {
-            match read_json(blob).await {
-                Ok(status) => self.index.state().arrivals.add(&status),
-                Err(_) => self.index.state().is_doubted = true,
-            }
-        }
-    }
-
     pub(crate) async fn keep_indexing(&self, cell: &impl Cell) {
         let (mut upkeep, mut news) = (Upkeep::new(), self.feed_news());
         let (mut searched_at, mut outranked_at) = (None, None);
@@ -94,9 +71,8 @@ impl Archive {
         loop {
             let searches = self.index.state().searches;
             let is_searched = searches > *self.index.served.borrow();
-            let is_usable = *self.store.standing() != Standing::Doubted;
-            let is_outranked =
-                !self.store.is_folder() && indexers(cell).first() != Some(&cell.me());
+            let is_usable = self.store.is_confirmed();
+            let is_outranked = indexers(cell).first() != Some(&cell.me());
             searched_at = is_searched.then(Instant::now).or(searched_at);
             outranked_at = (is_usable && is_outranked).then(Instant::now).or(outranked_at);
             let is_wanted = !is_recent(outranked_at) || is_recent(searched_at);
@@ -123,12 +99,11 @@ impl Archive {
         upkeep: &mut Upkeep,
         is_searched: bool,
     ) -> Result<()> {
-        self.store.reach_own()?;
+        self.store.ensure_is_confirmed()?;
         if !upkeep.is_loaded {
             let file = self.store.read_index_file(MANIFEST).await?;
-            let mut state = self.index.state();
-            state.manifest = file.and_then(|it| frame::decode(&it).ok()).unwrap_or_default();
-            (state.is_doubted, upkeep.is_loaded) = (self.store.is_folder(), true);
+            let manifest = file.and_then(|it| frame::decode(&it).ok()).unwrap_or_default();
+            (self.index.state().manifest, upkeep.is_loaded) = (manifest, true);
         }
         let before = self.index_size();
         let has_compared =
@@ -136,10 +111,7 @@ impl Archive {
         if has_compared {
             self.try_comparison(cell, upkeep).await;
         }
-        let added = match self.store.is_folder() {
-            true => self.add_arrivals().await,
-            false => self.follow_feed(cell, is_searched).await,
-        };
+        let added = self.follow_feed(cell, is_searched).await;
         upkeep.held_up_since =
             added.is_err().then(|| upkeep.held_up_since.unwrap_or_else(Instant::now));
         if upkeep.held_up_since.take_if(|it| it.elapsed() > HELD_UP_MAX).is_some() {
@@ -147,7 +119,7 @@ impl Archive {
         }
         let is_whole = added.is_ok() && !self.is_comparison_due(cell, upkeep);
         self.index.state().is_whole = is_whole;
-        self.drop_expired_files(cell).await;
+        self.drop_expired_files(cell, upkeep).await;
         let after = self.index_size();
         upkeep.unsaved_since = upkeep.unsaved_since.or((after != before).then(Instant::now));
         let is_overdue = upkeep.unsaved_since.is_some_and(|it| it.elapsed() > SAVE_EVERY);
@@ -167,34 +139,19 @@ impl Archive {
         (manifest.files.len(), manifest.tail.bytes.len())
     }
 
-    fn company(&self, cell: &impl Cell) -> Option<Company> {
-        let hosts = cell.keepers().into_iter().map(|it| Keeper { is_suspect: false, ..it });
-        let (hosts, stage) = (hosts.collect(), self.identity.stage(cell.me()));
-        let standing = self.store.standing().clone();
-        self.store.is_folder().then_some(Company { hosts, stage, standing })
-    }
-
     fn is_comparison_due(&self, cell: &impl Cell, upkeep: &Upkeep) -> bool {
         let (now, present) = (self.latest_unix_s(), (cell.inherited(), self.identity.moves()));
-        let (company, cutoff) = (self.company(cell), self.cutoff(cell, INDEX).unwrap_or(0));
         let state = self.index.state();
         let Manifest { files, tail, compared_unix_s, compared_with, .. } = &state.manifest;
         let mut oldest = files.iter().map(|it| it.oldest).chain(tail.oldest());
-        let every_s = match self.store.is_folder() {
-            true => FOLDER_COMPARED_EVERY_S,
-            // Players' ids must not long outlast their matches.
-            false if oldest.any(|it| it.unix_s + DAY_S < cutoff) => DAY_S,
-            false => BUCKET_COMPARED_EVERY_S,
-        };
-        state.is_doubted
-            || *compared_with != present
-            || upkeep.compared_among != company
-            || compared_unix_s.abs_diff(now) > every_s
+        // Players' ids must not long outlast their matches.
+        let has_expired_entries = oldest.any(|it| it.unix_s + DAY_S < upkeep.horizon);
+        let every_s = if has_expired_entries { DAY_S } else { COMPARED_EVERY_S };
+        state.is_doubted || *compared_with != present || compared_unix_s.abs_diff(now) > every_s
     }
 
     async fn try_comparison(&self, cell: &impl Cell, upkeep: &mut Upkeep) {
         let begun = (self.latest_unix_s(), (cell.inherited(), self.identity.moves()));
-        upkeep.compared_among = self.company(cell);
         {
             let mut state = self.index.state();
             (state.is_doubted, state.is_whole, state.manifest.compared_unix_s) = (false, false, 0);
@@ -213,22 +170,14 @@ impl Archive {
         upkeep.retry_after = RETRY_AFTER_MIN;
     }
 
-    async fn add_arrivals(&self) -> Result<()> {
-        let arrivals = std::mem::take(&mut self.index.state().arrivals);
-        self.index.state().manifest.tail.append(&arrivals);
-        // It is searched in memory until the folder has room.
-        self.close_tail().await.ok();
-        Ok(())
-    }
-
-    /// Adds the feed's new matches. Only for a search does it make sure that this host has been told of all.
+    /// Adds the feed's new matches. Only for a search does it list the feed, to make sure that none is left out.
     async fn follow_feed(&self, cell: &impl Cell, is_searched: bool) -> Result<()> {
+        if is_searched {
+            self.look_at_feed().await?;
+        }
         loop {
             let (cells, before) = (self.cells(cell), self.index.state().manifest.cursor.clone());
-            let backlog = match is_searched {
-                true => self.backlog_in_bucket(cell, &cells, &before).await?,
-                false => self.known_backlog(&cells, &before).await?,
-            };
+            let backlog = self.backlog(&cells, &before).await?;
             let (mut cursor, deadline) = (before.clone(), Instant::now() + REVIEW_EVERY);
             let is_short = backlog.values().flatten().all(|it| it.len() < PAGE_EVENTS);
             let (events, held_up) =
@@ -259,7 +208,7 @@ impl Archive {
             return Ok(());
         };
         let entries = self.index.state().manifest.tail.bytes.clone();
-        self.write_to_index(&number.to_string(), &entries).await?;
+        self.store.write_index_file(&number.to_string(), &entries).await?;
         let manifest = &mut self.index.state().manifest;
         manifest.files.insert(file);
         manifest.tail = Tail::default();
@@ -269,27 +218,26 @@ impl Archive {
     async fn save_manifest(&self) -> Result<()> {
         let mut file = Vec::new();
         frame::put_value(&mut file, &self.index.state().manifest);
-        self.write_to_index(MANIFEST, &file).await
+        self.store.write_index_file(MANIFEST, &file).await
     }
 
-    pub(super) async fn write_to_index(&self, name: &str, contents: &[u8]) -> Result<()> {
-        if self.store.is_folder() {
-            self.ensure_room(contents.len() as u64).await?;
+    /// Drops the files whose matches have all been deleted. It goes by what has been swept, and not by the retention,
+    /// which may yet be lengthened.
+    async fn drop_expired_files(&self, cell: &impl Cell, upkeep: &mut Upkeep) {
+        let Some(every) = self.retention.map(|it| HORIZON_EVERY_MAX.min(it / 2)) else { return };
+        if upkeep.horizon_read_at.is_some_and(|at| at.elapsed() < every) {
+            return;
         }
-        self.store.write_index_file(name, contents, self.latest_unix_s()).await
-    }
-
-    /// A file is younger than its matches, so they have expired once it has. The sweep deletes what this misses.
-    async fn drop_expired_files(&self, cell: &impl Cell) {
-        let is_due = |file: &IndexFile| {
-            let newest = file.written_unix_s.max(file.newest.unix_s);
-            self.cutoff(cell, INDEX).is_ok_and(|cutoff| newest < cutoff)
-        };
+        upkeep.horizon_read_at = Some(Instant::now());
+        let horizons =
+            self.cells(cell).into_iter().map(|it| self.store.horizon(Horizon::Swept, it));
+        let Ok(horizons) = try_join_all(horizons).await else { return };
+        upkeep.horizon = horizons.into_iter().min().flatten().unwrap_or(0);
+        // A file is younger than its matches.
+        let is_due = |it: &IndexFile| it.written_unix_s.max(it.newest.unix_s) < upkeep.horizon;
         let files = self.index.state().manifest.files.clone();
-        if files.iter().any(is_due) && self.confirm_retention(cell).await.is_ok() {
-            for file in files.into_iter().filter(is_due) {
-                self.drop_file(file).await;
-            }
+        for file in files.into_iter().filter(is_due) {
+            self.drop_file(file).await;
         }
     }
 

@@ -1,17 +1,15 @@
 //! Lists the streams and batches of the results feed.
 
-use super::{Standing, Store};
+use super::Store;
 use crate::bookmarks::BOOKMARKS;
-use crate::folder::Folder;
 use crate::layout::{self, BATCHES_PER_SHELF, FEED, Partition};
 use crate::saved_heads::HeadsFile;
 use crate::{Name, Result, checksum, streaming};
-use anyhow::ensure;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ironfield_core_archive::{Head, Heads, Positions, Stream};
 use ironfield_protocol::CellId;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -21,27 +19,13 @@ const LISTINGS_AT_ONCE: usize = 32;
 const LISTING_TIME: Duration = Duration::from_secs(10);
 
 /// Streams, each with the next few of its batches. Those are `None` if time ran out.
-pub type NextBatches = Vec<(Stream, Option<Vec<u64>>)>;
+type NextBatches = Vec<(Stream, Option<Vec<u64>>)>;
 
 impl Store {
-    /// The streams of a cell's feed, in order.
-    pub async fn streams(&self, cell: CellId) -> Result<Vec<u64>> {
-        let streams = self.numbers_in(format!("{FEED}/{cell}"), "").await?;
-        let standing = self.standing().clone();
-        if let Standing::Filling { only_id } = standing {
-            let is_whole = only_id == Some(self.in_folder(Folder::id).await?);
-            ensure!(is_whole, "this folder is still being filled");
-        } else if streams.is_empty() || self.is_folder() {
-            ensure!(self.is_in_place().await?, "the archive is not in its place");
-        }
-        Ok(streams)
-    }
-
     /// The numbers of a stream's batches from `from` on: at least `enough` of them, or all.
     pub async fn batches(
         &self,
-        cell: CellId,
-        stream: u64,
+        (stream, cell): Stream,
         from: u64,
         enough: usize,
     ) -> Result<Vec<u64>> {
@@ -61,52 +45,36 @@ impl Store {
     }
 
     /// The streams of these cells that hold events.
-    pub(crate) async fn streams_of(&self, cells: &[CellId]) -> Result<BTreeSet<Stream>> {
+    pub async fn streams_of(&self, cells: &[CellId]) -> Result<BTreeSet<Stream>> {
         let mut streams = BTreeSet::new();
         for &cell in cells {
-            streams.extend(of_events(cell, self.streams(cell).await?));
+            let numbers = self.numbers_in(format!("{FEED}/{cell}"), "").await?;
+            streams.extend(numbers.into_iter().filter(|&it| it != BOOKMARKS).map(|it| (it, cell)));
         }
         Ok(streams)
     }
 
-    /// The same for one cell, with one request. So it does not make sure that the archive is in its place.
-    pub(crate) async fn list_streams(&self, cell: CellId) -> Result<BTreeSet<Stream>> {
-        Ok(of_events(cell, self.numbers_in(format!("{FEED}/{cell}"), "").await?))
-    }
-
-    /// Every stream of `cells`, from its place in `cursor` on.
+    /// Each of these streams, from its place in `cursor` on.
     pub async fn next_batches(
         &self,
-        cells: &[CellId],
+        streams: Vec<Stream>,
         cursor: &Positions,
         enough: usize,
     ) -> Result<NextBatches> {
-        self.next_batches_of(self.streams_of(cells).await?, cursor, enough).await
-    }
-
-    /// The same for these streams. The order is random, so that the next call reaches others.
-    pub(crate) async fn next_batches_of(
-        &self,
-        streams: impl IntoIterator<Item = Stream>,
-        cursor: &Positions,
-        enough: usize,
-    ) -> Result<NextBatches> {
-        let mut streams = Vec::from_iter(streams);
-        fastrand::shuffle(&mut streams);
         let deadline = tokio::time::Instant::now() + LISTING_TIME;
-        let list = |(stream, cell): Stream| async move {
+        let list = |stream: Stream| async move {
             if tokio::time::Instant::now() >= deadline {
-                return Ok(((stream, cell), None));
+                return Ok((stream, None));
             }
-            let from = cursor.get(&stream).copied().unwrap_or(0);
-            Ok(((stream, cell), Some(self.batches(cell, stream, from, enough).await?)))
+            let from = cursor.get(&stream.0).copied().unwrap_or(0);
+            Ok((stream, Some(self.batches(stream, from, enough).await?)))
         };
         stream::iter(streams).map(list).buffer_unordered(LISTINGS_AT_ONCE).try_collect().await
     }
 
-    /// The ends of those of a bucket's `streams` that have any batch.
-    pub(crate) async fn heads_of(&self, streams: &BTreeSet<Stream>) -> Result<Heads> {
-        let heads = stream::iter(streams.clone()).map(|stream| self.head_of(stream));
+    /// The ends of those of these streams that have any batch.
+    pub(crate) async fn heads_of(&self, streams: BTreeSet<Stream>) -> Result<Heads> {
+        let heads = stream::iter(streams).map(|stream| self.head_of(stream));
         let heads: Vec<_> = heads.buffer_unordered(LISTINGS_AT_ONCE).try_collect().await?;
         Ok(Heads(heads.into_iter().flatten().collect()))
     }
@@ -118,10 +86,8 @@ impl Store {
 
     /// Where the streams ended when that cell was closed. There are none if it never was, or if the record is damaged.
     pub(crate) async fn heads_left_by(&self, cell: CellId) -> Result<HeadsFile> {
-        match self.bucket()?.objects.get(&layout::heads_path(cell).into()).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(HeadsFile::default()),
-            found => Ok(checksum::decode_checked(&found?.bytes().await?).unwrap_or_default()),
-        }
+        let file = self.read_file(layout::heads_path(cell)).await?;
+        Ok(file.and_then(|it| checksum::decode_checked(&it)).unwrap_or_default())
     }
 
     async fn head_of(&self, stream: Stream) -> Result<Option<(Stream, Head)>> {
@@ -141,8 +107,4 @@ impl Store {
         }
         Ok(None)
     }
-}
-
-fn of_events(cell: CellId, streams: Vec<u64>) -> BTreeSet<Stream> {
-    streams.into_iter().filter(|&it| it != BOOKMARKS).map(|stream| (stream, cell)).collect()
 }

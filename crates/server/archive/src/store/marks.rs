@@ -1,107 +1,173 @@
-//! The mark that tells a cell's archive from any other, and from an empty place.
+//! The proof that the store is the cell's, and has all that was put in it.
+//!
+//! A mistyped prefix, an emptied bucket and a restored backup all answer "not found" like a sound store. So after each
+//! such answer, and after each write, a host looks for three things that its store must have:
+//!
+//! - the cell's *mark*, which another store and an emptied one lack;
+//! - the *anchor*, which is the last batch of the feed that this host has heard of, so any backup that lacks a result
+//!   lacks it too;
+//! - this host's latest [check-in](super::check_ins), which follows any other write of its own within seconds.
 
-use super::{Place, Standing, Store};
-use crate::folder::Folder;
-use crate::{Blob, Lookup, Name, Result, layout};
-use object_store::{Attribute, Attributes, ObjectStore, ObjectStoreExt, PutMode, PutOptions};
+use super::Store;
+use crate::{Lookup, Name, Result, layout};
+use anyhow::{anyhow, ensure};
+use futures_util::future::OptionFuture;
 use serde::{Deserialize, Serialize};
-use std::borrow::Cow;
+use std::sync::{Mutex, MutexGuard};
+use std::time::Instant;
+use tokio::sync::Notify;
 
-/// A watch is in the mark's metadata, so it comes and goes with the mark, and costs no request.
-const WATCH: Attribute = Attribute::Metadata(Cow::Borrowed("watch"));
+/// An older anchor is not looked for, since the feed expires after 14 days.
+const ANCHOR_AGE_MAX_S: u64 = 7 * 24 * 3600;
 
-/// The batch on whose evidence a bucket's mark was put back. The mark is void without it.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Watch {
-    pub batch: Name,
-    pub stored_unix_s: u64,
-    pub until_unix_s: u64,
+const IS_NOT_THE_CELLS: &str =
+    "the store is not known to be the cell's; see `ironfield admin health`";
+
+/// Whether a store is known to be the cell's. One that is not takes no object, and calls nothing absent. What it does
+/// have can still be used, since each object says what it is.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub enum Standing {
+    /// It is used by a tool, and not by a host of a cell.
+    #[default]
+    Alone,
+    /// It is, for as long as it has this mark.
+    Confirmed(String),
+    Doubted,
 }
 
-pub struct BucketMark {
-    pub text: String,
-    pub written_unix_s: u64,
-    pub watch: Option<Watch>,
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Anchor {
+    pub batch: Name,
+    pub stored_unix_s: u64,
+}
+
+#[derive(Default)]
+pub struct Proof {
+    expected: Mutex<Expected>,
+    /// When the latest check began, and what it showed. It is held during a check, so that callers share the next.
+    checked: tokio::sync::Mutex<Option<(Instant, Result<bool, String>)>>,
+    /// Has the store's standing reviewed at once.
+    pub review: Notify,
+}
+
+#[derive(Clone, Default)]
+pub struct Expected {
+    pub standing: Standing,
+    pub anchor: Option<Anchor>,
+    /// The path of this run's latest check-in.
+    pub check_in: Option<String>,
+    /// Whether this host has stored an object since.
+    pub has_written: bool,
+}
+
+impl Proof {
+    pub fn expected(&self) -> MutexGuard<'_, Expected> {
+        self.expected.lock().expect("no holder panics")
+    }
 }
 
 impl Store {
-    pub(crate) async fn read_mark(&self) -> Result<Option<String>> {
-        Ok(match self.reach()? {
-            Place::Folder(..) => self.in_folder(Folder::read_mark).await?.map(String::from),
-            Place::Bucket(_) => self.read_bucket_mark().await?.map(|mark| mark.text),
-        })
+    pub(crate) fn standing(&self) -> Standing {
+        self.proof.expected().standing.clone()
     }
 
-    pub(crate) async fn read_bucket_mark(&self) -> Result<Option<BucketMark>> {
-        let found = match self.bucket()?.objects.get(&layout::mark_path(self.cell).into()).await {
-            Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            found => found?,
-        };
-        self.record_access.lock().unwrap().on_mark_read();
-        Ok(Some(BucketMark {
-            written_unix_s: found.meta.last_modified.timestamp() as u64,
-            watch: found.attributes.get(&WATCH).map(|it| serde_json::from_str(it)).transpose()?,
-            text: String::from_utf8_lossy(&found.bytes().await?).into(),
-        }))
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.standing() != Standing::Doubted
     }
 
-    /// Writes a bucket's foundings again as they are, and replaces its mark.
-    pub(crate) async fn renew_mark(&self, text: String, watch: Option<Watch>) -> Result<()> {
-        let (objects, foundings) = (&self.bucket()?.objects, layout::foundings_path(self.cell));
-        for founding in self.foundings().await? {
-            objects.put(&format!("{foundings}/{founding}").into(), "".into()).await?;
-        }
-        self.put_mark(text, watch, PutMode::Overwrite).await
-    }
-
-    /// Puts back a bucket's mark, unless it has one.
-    pub(crate) async fn restore_mark(&self, text: String, watch: Watch) -> Result<()> {
-        self.put_mark(text, Some(watch), PutMode::Create).await
-    }
-
-    async fn put_mark(&self, text: String, watch: Option<Watch>, mode: PutMode) -> Result<()> {
-        let watch = watch.as_ref().map(serde_json::to_string).transpose()?;
-        let attributes = Attributes::from_iter(watch.map(|json| (WATCH, json)));
-        let options = PutOptions { mode, attributes, ..PutOptions::default() };
-        let path = layout::mark_path(self.cell).into();
-        self.bucket()?.objects.put_opts(&path, text.into(), options).await?;
+    pub(crate) fn ensure_is_confirmed(&self) -> Result<()> {
+        ensure!(self.is_confirmed(), IS_NOT_THE_CELLS);
         Ok(())
     }
 
-    /// Marks the store. A bucket that has a mark keeps it, and a folder's mark has no text.
-    pub(crate) async fn write_mark(&self, text: String) -> Result<()> {
-        match self.reach()? {
-            Place::Folder(..) => self.in_folder(Folder::mark).await,
-            Place::Bucket(bucket) => {
-                bucket.create(&layout::mark_path(self.cell).into(), Blob::Memory(text.into())).await
+    /// A number for the mark by which the store is confirmed. It is never 0, and `accept-archive` changes it.
+    pub fn mark_number(&self) -> Option<u64> {
+        let Standing::Confirmed(mark) = self.standing() else { return None };
+        let hash = blake3::hash(mark.as_bytes());
+        Some(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32")) | 1)
+    }
+
+    /// Succeeds if whatever the store lacked before this call was never stored, or has expired.
+    pub async fn ensure_in_place(&self) -> Result<()> {
+        ensure!(self.is_in_place().await?, IS_NOT_THE_CELLS);
+        Ok(())
+    }
+
+    /// Lets `Absent` stand only if the store is in its place.
+    pub(crate) async fn confirm_absence<T>(&self, lookup: Lookup<T>) -> Result<Lookup<T>> {
+        Ok(match lookup {
+            Lookup::Absent if !self.is_in_place().await? => Lookup::Unreadable,
+            other => other,
+        })
+    }
+
+    pub(crate) async fn is_in_place(&self) -> Result<bool> {
+        let asked_at = Instant::now();
+        let mut checked = self.proof.checked.lock().await;
+        if checked.as_ref().is_none_or(|(began, _)| *began <= asked_at) {
+            let began = Instant::now();
+            *checked = Some((began, self.check().await.map_err(|it| crate::bucket::cause_of(&it))));
+        }
+        checked.clone().expect("there has been one").1.map_err(|cause| anyhow!(cause))
+    }
+
+    async fn check(&self) -> Result<bool> {
+        let Standing::Confirmed(own) = self.standing() else { return Ok(self.is_confirmed()) };
+        let (mark, lost, has_check_in) =
+            tokio::try_join!(self.read_mark(), self.lost_anchor(), self.has_check_in())?;
+        let is_in_place = mark == Some(own) && lost.is_none() && has_check_in;
+        if !is_in_place {
+            self.proof.review.notify_one();
+        }
+        Ok(is_in_place)
+    }
+
+    /// The anchor, if the store lacks it.
+    pub(crate) async fn lost_anchor(&self) -> Result<Option<Name>> {
+        let now = ironfield_server_net::clock::unix_s();
+        let anchor = self.proof.expected().anchor;
+        let anchor = anchor.filter(|it| it.stored_unix_s + ANCHOR_AGE_MAX_S > now);
+        let look = anchor.map(|it| self.has(layout::path(self.cell, it.batch)));
+        let is_lost = OptionFuture::from(look).await.transpose()? == Some(false);
+        Ok(anchor.filter(|_| is_lost).map(|it| it.batch))
+    }
+
+    /// Whether the store has this run's latest check-in, if there has been one.
+    pub(crate) async fn has_check_in(&self) -> Result<bool> {
+        loop {
+            let Some(path) = self.proof.expected().check_in.clone() else { return Ok(true) };
+            let is_there = self.has(path.clone()).await?;
+            // A later one may have replaced it meanwhile.
+            if is_there || self.proof.expected().check_in == Some(path) {
+                return Ok(is_there);
             }
         }
     }
 
-    pub(crate) fn note_expiry(&self, watch: Watch) {
-        *self.expired_watch.lock().unwrap() = Some(watch.batch);
+    pub(crate) async fn read_mark(&self) -> Result<Option<String>> {
+        let mark = self.read_file(layout::mark_path(self.cell)).await?;
+        if mark.is_some() {
+            self.record_access.lock().unwrap().on_mark_read();
+        }
+        Ok(mark.map(|it| String::from_utf8_lossy(&it).into()))
     }
 
-    /// Whether the watched batch has gone before its time.
-    pub(crate) async fn has_lost(&self, watch: Watch) -> Result<bool> {
-        let has_expired = *self.expired_watch.lock().unwrap() == Some(watch.batch);
-        Ok(!has_expired && matches!(self.read(watch.batch, 0).await?, Lookup::Absent))
+    /// Marks a store, and fails if it has a mark.
+    pub(crate) async fn create_mark(&self, text: String) -> Result<()> {
+        let path = layout::mark_path(self.cell).into();
+        self.bucket()?.create(&path, crate::Blob::Memory(text.into())).await
     }
 
-    /// Whether this is the cell's archive at this moment. A volume that has been unmounted, or a proxy
-    /// with no bucket behind it, finds no object and so no mark either.
-    pub(crate) async fn is_in_place(&self) -> Result<bool> {
-        let standing = self.standing().clone();
-        Ok(match standing {
-            Standing::Alone => true,
-            Standing::Confirmed(own) if self.is_folder() => self.read_mark().await? == Some(own),
-            Standing::Confirmed(own) => {
-                match self.read_bucket_mark().await?.filter(|mark| mark.text == own) {
-                    Some(BucketMark { watch: Some(watch), .. }) => !self.has_lost(watch).await?,
-                    mark => mark.is_some(),
-                }
-            }
-            Standing::Filling { .. } | Standing::Doubted => false,
-        })
+    pub(crate) async fn replace_mark(&self, text: String) -> Result<()> {
+        self.bucket()?.replace(&layout::mark_path(self.cell).into(), text.into()).await
+    }
+
+    /// Each founding of a cell leaves its number in the store, which may outlast all of the cell's disks.
+    pub(crate) async fn foundings(&self) -> Result<Vec<u64>> {
+        self.numbers_in(layout::foundings_path(self.cell), "").await
+    }
+
+    pub(crate) async fn record_founding(&self, founding: u64) -> Result<()> {
+        self.put_empty(format!("{}/{founding}", layout::foundings_path(self.cell))).await
     }
 }

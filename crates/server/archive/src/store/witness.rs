@@ -5,7 +5,6 @@ use crate::bucket::cause_of;
 use crate::{Result, layout};
 use bytes::Bytes;
 use ironfield_protocol::FoundingId;
-use object_store::ObjectStoreExt;
 
 /// How the latest requests for the record have fared.
 #[derive(Debug, Default, PartialEq)]
@@ -42,7 +41,7 @@ impl Store {
     /// Replaces this host's record, or else reads it. Returns what the bucket then holds, unless that fails.
     pub async fn witness(&self, founding: FoundingId, to_store: Option<Bytes>) -> Option<Bytes> {
         let held = match to_store {
-            Some(_) if !self.is_confirmed() => return None,
+            _ if !self.is_confirmed() => return None,
             Some(record) => self.write_age_record(founding, record.clone()).await.map(|()| record),
             None => self.read_age_record(founding).await,
         };
@@ -67,13 +66,11 @@ impl Store {
         ))
     }
 
-    /// This host's record, or no bytes if there is none. A record is true wherever it is found, so this does not wait
-    /// until the bucket is known to be the cell's.
+    /// This host's record, or no bytes if there is none. Only the cell's own store can say that.
     async fn read_age_record(&self, founding: FoundingId) -> Result<Bytes> {
-        let path = layout::age_record_path(self.cell, founding, self.host).into();
-        match self.bucket()?.objects.get(&path).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(Bytes::new()),
-            found => Ok(found?.bytes().await?),
+        match self.read_file(layout::age_record_path(self.cell, founding, self.host)).await? {
+            Some(record) => Ok(record),
+            None => self.ensure_in_place().await.map(|()| Bytes::new()),
         }
     }
 

@@ -154,9 +154,9 @@ pub struct ReplicaArgs {
     #[arg(long, value_name = "ADDR", value_parser = address, help_heading = "Listening")]
     pub peer_address: SocketAddr,
 
-    /// Where to keep ended matches: a folder, or s3://bucket/prefix with the usual AWS_* variables
-    /// [default: DATA.archive]
-    #[arg(long, value_name = "PLACE", help_heading = "Storage")]
+    /// Where to keep ended matches: s3://BUCKET/PREFIX with the usual AWS_* variables, or
+    /// ironfield://HOST:PORT. It is required, and is the same for every host of a cell
+    #[arg(long, value_name = "URL", help_heading = "Storage")]
     pub archive: Option<String>,
     /// Delete archived matches after this long [default: never]
     // Off by default, since a deleted replay cannot be had back. It bounds the archive's size; the

@@ -134,6 +134,8 @@ async fn serve(
     let keys =
         Keys::open(&args.keys).context("cannot read the keys (`ironfield keys new` makes them)")?;
     let listener = listen("api", args.api)?;
+    // This comes before anything is written, so that the release before this one still starts on the disk.
+    host_args.map(ReplicaArgs::archive).transpose()?;
     let metrics = Metrics::install()?;
     let faults = match &args.fault_socket {
         #[cfg(feature = "fault-switches")]
@@ -264,10 +266,15 @@ fn start_host(
     // The format is checked before the archive is opened, so that a host that is refused has
     // written nothing.
     ironfield_server_storage::check_format(&data, node.format_max())?;
-    let place = host.archive(&data)?;
+    let place = host.archive()?;
     ironfield_server_api::install_crypto();
-    let location =
-        Location { archive: &place, cell: node.cell, host: node.id, scratch: data.clone() };
+    let location = Location {
+        archive: place,
+        keys: Some(keys),
+        cell: node.cell,
+        host: node.id,
+        scratch: data.clone(),
+    };
     let store = Store::open(location, faults.clone());
     let store = store.with_context(|| format!("cannot use the archive {place}"))?;
     let (cluster, reserve_bytes) =
@@ -289,14 +296,8 @@ fn start_host(
     };
     let (rooms_max, replace_after) = (config.replica.rooms_max, config.replica.replace_after);
     let (jobs, archive_jobs) = tokio::sync::mpsc::channel(ARCHIVE_QUEUE);
-    let checked = archive.clone();
     // A job that cannot be sent is dropped, which reports it as failed.
-    let core = ironfield_server_host::start(
-        config,
-        |is_old| archive.doubt_folder(is_old),
-        move |hosts, is_old| checked.note_disk_checked(hosts, is_old),
-        move |job| drop(jobs.blocking_send(job)),
-    )?;
+    let core = ironfield_server_host::start(config, move |job| drop(jobs.blocking_send(job)))?;
     Ok(HostConfig { core, rooms_max, replace_after, archive, archive_jobs })
 }
 

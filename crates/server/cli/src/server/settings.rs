@@ -9,7 +9,6 @@ use ironfield_server_membership::{Etcd, machines};
 use ironfield_server_net::keys::pem_files::{certificates, private_key};
 use ironfield_server_net::text::trim;
 use std::net::SocketAddr;
-use std::path::Path;
 use std::time::Duration;
 
 /// A raw sender serves this many seats in the time that a socket takes for the usual cohort.
@@ -187,16 +186,19 @@ impl ReplicaArgs {
         tuning
     }
 
-    /// Where the archive is. It is never inside the data directory, so that wiping a host does not
-    /// delete replays.
-    pub fn archive(&self, data: &Path) -> Result<String> {
-        let data = std::path::absolute(data)?.components().collect::<std::path::PathBuf>();
-        let place = self.archive.clone().unwrap_or_else(|| format!("{}.archive", data.display()));
-        ensure!(
-            !std::path::absolute(&place)?.starts_with(&data) || place.contains("://"),
-            "--archive must not be inside --data"
-        );
-        Ok(place)
+    /// The URL of the cell's store. A path is refused, since each host would take its own folder for the whole archive.
+    pub fn archive(&self) -> Result<&str> {
+        const FORMS: &str = "s3://BUCKET/PREFIX, or ironfield://HOST:PORT for an `ironfield store`";
+        const STEPS: &str = "If this cell has kept its archive in folders, first move that to the \
+                             store: see \"Upgrading\" in CHANGELOG.md";
+        match self.archive.as_deref() {
+            Some(url) if url.contains("://") => Ok(url),
+            Some(path) => bail!(
+                "`archive` is the path {path}, but hosts no longer keep the archive in folders. Set \
+                 it to {FORMS}. {STEPS}"
+            ),
+            None => bail!("a host needs the setting `archive`: {FORMS}. {STEPS}"),
+        }
     }
 }
 

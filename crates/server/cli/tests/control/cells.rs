@@ -39,8 +39,8 @@ pub fn init(lab: &Lab, node: u32) {
 
 /// Node `n` is in cell `n / 10`. All hosts share one archive.
 pub fn join(lab: &mut Lab, id: u32, role: &str, etcd: SocketAddr) {
-    let shared = if role == "host" { "--archive archive --linger-s 0.2" } else { "" };
-    lab.plan(id, role, &format!("--etcd http://{etcd} --cell {} {shared}", id / 10));
+    let hasty = if role == "host" { "--linger-s 0.2" } else { "" };
+    lab.plan(id, role, &format!("--etcd http://{etcd} --cell {} {hasty}", id / 10));
     lab.start(id);
 }
 

@@ -1,7 +1,7 @@
 //! Hosts and gateways come and go, with one command at most.
 
 use crate::archive::{HASTY, follow, plan_s3, replay, result_of, start_s3};
-use crate::archive_faults::{archive_a_match, folder};
+use crate::archive_faults::archive_a_match;
 use crate::lab::{Lab, text, until};
 use crate::removal::grow;
 use ironfield_loadtest::cluster::disk;
@@ -37,7 +37,6 @@ fn assert_they_play(lab: &Lab, matches: &[MatchId]) {
 
 fn wipe(lab: &Lab, host: u32) {
     std::fs::remove_dir_all(lab.path(&format!("data-{host}"))).unwrap();
-    std::fs::remove_dir_all(folder(lab, host)).unwrap();
 }
 
 #[test]

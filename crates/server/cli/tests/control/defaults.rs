@@ -1,7 +1,7 @@
 //! What a plain binary does on a machine that nobody has prepared for it.
 
 use crate::archive::HASTY;
-use crate::archive_faults::{archive_a_match, folder};
+use crate::archive_faults::archive_a_match;
 use crate::lab::{Lab, until};
 use ironfield_protocol::api::Cluster;
 use std::fs;
@@ -23,12 +23,12 @@ fn turns_replays_and_keys_are_closed_to_other_users() {
     let mut lab = Lab::new(false).with_cell(HASTY);
     archive_a_match(&lab, "private");
     lab.await_members(1, 3);
-    for path in [lab.path("keys"), lab.path("data-1"), folder(&lab, 1)] {
+    for path in [lab.path("keys"), lab.path("data-1"), lab.path("store")] {
         assert_eq!(mode(&path) & 0o077, 0, "{path:?}");
     }
 
     lab.kill(1);
-    let open = ["data-1/wal", "data-1/segments", "data-1.archive/replays", "data-1.archive/feed"];
+    let open = ["data-1/wal", "data-1/segments"];
     let open = open.map(|name| lab.path(name));
     open.iter().for_each(|it| fs::set_permissions(it, fs::Permissions::from_mode(0o755)).unwrap());
     lab.start(1);

@@ -6,6 +6,7 @@
 #include <linux/futex.h>
 #include <stdint.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <time.h>
 
@@ -21,6 +22,17 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     if (next(clock, time)) return -1;
     if (clock == CLOCK_REALTIME || clock == CLOCK_MONOTONIC || clock == CLOCK_BOOTTIME) time->tv_sec += seconds_ahead();
     return 0;
+}
+
+/* A store dates an object by its file, which it renames into place. The kernel would date that by its own clock. */
+int rename(const char *from, const char *to) {
+    static int (*next)(const char *, const char *);
+    if (!next) next = dlsym(RTLD_NEXT, "rename");
+    struct timespec times[2];
+    clock_gettime(CLOCK_REALTIME, &times[0]);
+    times[1] = times[0];
+    utimensat(AT_FDCWD, from, times, 0);
+    return next(from, to);
 }
 
 /* Rust's timed waits give the kernel a time of day, which must be by the kernel's own clock. */

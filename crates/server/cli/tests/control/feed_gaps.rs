@@ -1,7 +1,7 @@
 //! The results feed passes only what has expired, or what an operator has given up.
 
 use crate::archive::{HASTY, follow, plan_s3, result_of, start_s3};
-use crate::archive_faults::{archive_a_match, folder, objects};
+use crate::archive_faults::{archive_a_match, objects};
 use crate::lab::{Lab, until};
 use ironfield_protocol::api::{FeedEvent, FeedPage};
 use ironfield_protocol::turn::Divergence;
@@ -25,10 +25,10 @@ pub fn catch_up(lab: &Lab, mut cursor: String) -> Option<String> {
 
 #[test]
 fn a_batch_that_is_missing_before_its_time_is_waited_for_until_its_loss_is_accepted() {
-    let lab = Lab::new(false).with_cell(&format!("{HASTY} --archive shared"));
+    let lab = Lab::new(false).with_cell(HASTY);
     // With more matches than hosts, some stream has a second batch, which names the first.
     let ids = ["a", "b", "c", "d"].map(|label| archive_a_match(&lab, label));
-    let (shared, whole) = (lab.path("shared"), objects(&lab.path("shared")));
+    let (shared, whole) = (lab.store.objects(), objects(&lab.store.objects()));
     let second = whole.keys().find(|path| path.ends_with("0/1.json")).unwrap();
     let first = second.with_file_name("0.json");
     fs::remove_file(shared.join(&first)).unwrap();
@@ -88,19 +88,14 @@ fn the_loss_of_a_batch_that_a_bucket_still_lists_can_be_accepted() {
 }
 
 #[test]
-fn the_feed_does_not_say_caught_up_while_two_hosts_that_may_have_results_are_silent() {
+fn the_feed_does_not_say_caught_up_at_a_host_that_cannot_list_the_store() {
     let lab = Lab::new(false).with_cell(HASTY);
     let cursor = until("the feed answers", || catch_up(&lab, String::new()));
     lab.switch(1, "archive_down on");
-    assert!(lab.api(2).try_get::<FeedPage>("/v1/feed").is_some(), "one silent host is no bar");
+    assert_eq!(catch_up(&lab, cursor.clone()), None);
+    assert!(lab.api(2).try_get::<FeedPage>("/v1/feed").is_some(), "another host can");
     lab.switch(1, "archive_down off");
     let id = archive_a_match(&lab, "late");
-    lab.await_members(1, 3);
-
-    [2, 3].into_iter().for_each(|host| lab.switch(host, "archive_down on"));
-    fs::rename(folder(&lab, 1).join("feed"), lab.path("gone")).unwrap();
-    assert_eq!(catch_up(&lab, cursor.clone()), None);
-    [2, 3].into_iter().for_each(|host| lab.switch(host, "archive_down off"));
     follow(&lab.api(1), &mut cursor.clone(), result_of(id));
 }
 
@@ -110,14 +105,14 @@ fn a_host_that_is_added_beside_a_dead_one_does_not_hold_the_feed_up() {
     lab.kill(3);
     lab.plan(4, "host", &format!("{HASTY} {}", lab.as_peer(1)));
     lab.start(4);
-    lab.await_problem(1, "Host 4 is checking that its archived matches");
+    until("the new host gives an empty page", || lab.api(4).try_get::<FeedPage>("/v1/feed"));
     until("the feed answers", || catch_up(&lab, String::new()));
 }
 
 #[test]
 fn a_batch_that_has_expired_is_not_waited_for_after_the_cells_time_has_been_behind() {
     const MONTH_S: i32 = 30 * 24 * 3600;
-    let mut lab = Lab::new(false).with_cell(&format!("{HASTY} --archive shared"));
+    let mut lab = Lab::new(false).with_cell(HASTY);
     let restart_all = |lab: &mut Lab, error_s| {
         (1..=3).for_each(|host| lab.kill(host));
         lab.restart_with_wrong_clock(1, error_s);
@@ -127,8 +122,8 @@ fn a_batch_that_has_expired_is_not_waited_for_after_the_cells_time_has_been_behi
     ["a", "b", "c", "d"].into_iter().for_each(|label| _ = archive_a_match(&lab, label));
     // A month later, a sweep deletes a batch that another still names.
     restart_all(&mut lab, MONTH_S);
-    let second = objects(&lab.path("shared")).into_keys().find(|it| it.ends_with("0/1.json"));
-    fs::remove_file(lab.path("shared").join(second.unwrap().with_file_name("0.json"))).unwrap();
+    let second = objects(&lab.store.objects()).into_keys().find(|it| it.ends_with("0/1.json"));
+    fs::remove_file(lab.store.objects().join(second.unwrap().with_file_name("0.json"))).unwrap();
     assert!(catch_up(&lab, String::new()).is_some());
 
     // The machines then boot a month behind, and are put right.
@@ -164,11 +159,10 @@ fn assert_cursor_is_taken(streams: u64) {
 #[test]
 fn a_cursor_that_is_made_up_is_not_saved() {
     let mut lab = Lab::new(false).with_cell(HASTY);
-    // The silent host might have those streams.
     lab.kill(3);
     let path = format!("/v1/feed?cursor={}", made_up_cursor(4000));
     until("a page", || lab.api(1).try_get::<FeedPage>(&path));
-    assert!(!folder(&lab, 1).join("feed/0/0").exists(), "it has a bookmark");
+    assert!(!lab.store.objects().join("feed/0/0").exists(), "it has a bookmark");
 }
 
 #[test]
@@ -179,13 +173,13 @@ fn the_feed_takes_its_cursor_after_thousands_of_restarts() {
 #[test]
 fn the_feed_takes_its_cursor_however_many_restarts_there_were() {
     const RUNS: u64 = 5000;
-    let lab = Lab::new(false).with_cell(&format!("{HASTY} --archive shared"));
+    let lab = Lab::new(false).with_cell(HASTY);
     let divergence = Divergence { turn: 0, minority: SeatSet::EMPTY, hashes: vec![] };
     let write_batch = |run: u64, number: u64| {
         let (label, divergence) = (format!("{run}-{number}"), divergence.clone());
         let event = FeedEvent::Divergence { match_id: MatchId::default(), label, divergence };
         let event = serde_json::to_string(&event).unwrap();
-        let shelf = lab.path(&format!("shared/feed/0/{}/0", u64::MAX - run));
+        let shelf = lab.store.objects().join(format!("feed/0/{}/0", u64::MAX - run));
         fs::create_dir_all(&shelf).unwrap();
         let batch = format!(r#"{{"previous":null,"events":[{event}]}}"#);
         fs::write(lab.path("batch"), batch).unwrap();
@@ -209,6 +203,11 @@ fn the_feed_takes_its_cursor_however_many_restarts_there_were() {
         }
         labels
     };
+    // The hosts of these two runs have checked in, and so may write more.
+    for run in [RUNS - 1, 0] {
+        let check_in = format!("cells/0/hosts/{}.1.1.{}.ever", 100 + run, u64::MAX - run);
+        fs::write(lab.store.objects().join(check_in), "").unwrap();
+    }
     (0..RUNS).for_each(|run| write_batch(run, 0));
     let mut cursor = String::new();
     let labels = read_on(&mut cursor);
@@ -219,13 +218,13 @@ fn the_feed_takes_its_cursor_however_many_restarts_there_were() {
     assert_eq!(read_on(&mut cursor), [format!("{}-1", RUNS - 1), "0-1".into()]);
 
     // Readers who come to the same place share a bookmark.
-    let bookmarks = || objects(&lab.path("shared/feed/0/0")).len();
+    let bookmarks = || objects(&lab.store.objects().join("feed/0/0")).len();
     read_on(&mut String::new());
     let saved = bookmarks();
     read_on(&mut String::new());
     assert_eq!(bookmarks(), saved);
 
     // If the saved part of the cursor is lost, events come again and none is skipped.
-    fs::remove_dir_all(lab.path("shared/feed/0/0")).unwrap();
+    fs::remove_dir_all(lab.store.objects().join("feed/0/0")).unwrap();
     assert!(read_on(&mut cursor).contains(&format!("{}-0", RUNS - 2)));
 }

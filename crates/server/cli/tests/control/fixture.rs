@@ -44,6 +44,34 @@ pub fn unpack(lab: &Lab, format: Format) {
     tar(lab, "-xzf", &folder(format).join(DISKS), std::iter::empty());
 }
 
+/// Copies to the lab's store whatever archive folders were unpacked, and returns whether there were any.
+pub fn import_folders(lab: &Lab) -> bool {
+    let folders = [1, 2, 3].map(|id| lab.path(&format!("data-{id}.archive")));
+    for folder in &folders {
+        let sections = ["replays", "feed", "cells/0/foundings"].map(|it| folder.join(it));
+        for file in sections.iter().flat_map(|it| disk::files(it)) {
+            let copy = lab.store.objects().join(file.strip_prefix(folder).unwrap());
+            fs::create_dir_all(copy.parent().unwrap()).unwrap();
+            fs::copy(file, copy).unwrap();
+        }
+    }
+    folders.iter().any(|it| it.exists())
+}
+
+/// Starts the cell on the disks that were unpacked, as an operator would who has not moved its archive before.
+pub fn start_unpacked(lab: &mut Lab, flags: &str) {
+    let had_folders = import_folders(lab);
+    lab.start_hosts([flags; 3]);
+    let order = || lab.run(1, "admin accept-archive").status.success().then_some(());
+    if had_folders {
+        lab.await_problem(1, "`ironfield archive import`");
+    }
+    // The store has a new address, even if it was unpacked too.
+    crate::lab::until("the archive is accepted", order);
+    lab.await_ready_hosts();
+    (1..=3).for_each(|id| lab.await_members(id, 3));
+}
+
 fn replay(api: &Api, id: MatchId) -> Vec<u8> {
     let route = format!("GET /v1/matches/{id}/replay");
     let attempt = || api.try_send(&route, None, vec![]).filter(|answer| answer.status != 503);
@@ -104,7 +132,8 @@ fn record() {
 
     let expected = Expected { archived, archived_replay, live, live_turns, officiated };
     fs::write(lab.path(EXPECTED), serde_json::to_vec_pretty(&expected).unwrap()).unwrap();
-    let disks = (1..=3).flat_map(|id| [format!("data-{id}"), format!("data-{id}.archive")]);
+    lab.store.kill();
+    let disks = (1..=3).map(|id| format!("data-{id}")).chain(["store".into()]);
     tar(
         &lab,
         "-czf",
@@ -117,11 +146,11 @@ fn record() {
 fn a_cell_carries_on_from_the_disks_of_every_format() {
     for format in Format::all() {
         // With TLS, so that the old addresses on these disks cannot lead into another test's cell.
-        let lab = Lab::new(true);
+        let mut lab = Lab::new(true);
         unpack(&lab, format);
         let expected: Expected =
             serde_json::from_slice(&fs::read(lab.path(EXPECTED)).unwrap()).unwrap();
-        let lab = lab.with_cell(FLAGS);
+        start_unpacked(&mut lab, FLAGS);
         let (api, id) = (lab.api(2), expected.archived.id);
 
         assert_eq!(api.status_once(id, |_| true), expected.archived);
@@ -150,9 +179,7 @@ fn a_new_cell_opens_an_archive_from_before_the_first_release() {
     let lab = Lab::new(true);
     let fixture = root().join("crates/server/cli/tests/control/archive-523b1cd.tar.gz");
     tar(&lab, "-xzf", &fixture, std::iter::empty());
-    // The first release could set a replay aside like this, for an operator to delete.
-    let aside = lab.path("data-1.archive/superseded/0/7");
-    disk::copy(&lab.path("served"), &aside).unwrap();
+    import_folders(&lab);
     let lab = lab.with_cell(FLAGS);
     let served = disk::files(&lab.path("served"));
     let statuses = Vec::from_iter(served.iter().filter(|it| it.extension().unwrap() == "json"));
@@ -166,5 +193,4 @@ fn a_new_cell_opens_an_archive_from_before_the_first_release() {
     }
     crate::archive_faults::archive_a_match(&lab, "new");
     lab.await_members(1, 3);
-    assert_eq!(disk::files(&aside).len(), served.len());
 }

@@ -33,14 +33,14 @@ fn with_an_id_that_may_be_lost() -> (Lab, MatchId) {
 }
 
 #[test]
-fn a_match_that_may_be_lost_gets_a_final_answer_but_only_from_the_whole_archive() {
-    let (mut lab, id) = with_an_id_that_may_be_lost();
+fn a_match_that_may_be_lost_gets_a_final_answer_but_only_from_the_store() {
+    let (lab, id) = with_an_id_that_may_be_lost();
     let api = lab.api(1);
     for part in ["", "/replay", "/timeline", "/forks", "/divergences/0"] {
         let answer = until("it is answered", || get(&api, id, part).filter(|it| it.status != 503));
         answer.assert_refused(409, ProblemCode::Conflict, MAY_BE_LOST);
     }
-    lab.kill(3);
+    lab.store.kill();
     assert_eq!(get(&api, id, "").unwrap().status, 503);
 }
 
@@ -63,7 +63,7 @@ fn a_leader_is_not_asked_again_and_again_for_a_replay_that_it_says_may_be_lost()
 
 #[test]
 fn a_read_only_key_gets_the_replay_of_a_fork_whose_parent_was_lost_in_a_seal() {
-    let mut lab = Lab::new(false).with_cell(&format!("{HASTY} --archive shared"));
+    let mut lab = Lab::new(false).with_cell(HASTY);
     let (api, reader) = (lab.api(1), crate::scopes::client(&lab, Scope::ReadOnly));
     let groups = ["a", "b", "c"].map(|key| api.create_running(key).group());
     lab.await_members(3, 3);

@@ -16,50 +16,6 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_ironfield");
 /// Only so that a broken test ends: nothing here is a check of speed.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// The tests whose hosts each keep an archive folder, by the start of their names.
-const FOLDER_TESTS: &[&str] = &[
-    "absent_volumes",
-    "archive_faults",
-    "archive_place",
-    "last_copies",
-    "moves",
-    "other_folders",
-    "wiped_hosts",
-    "write_once",
-    "zones",
-    "short_lists",
-    "sick_disks",
-    "fixture",
-    "archive::a_match_outlasts_a_dead_archive_and_then_the_machine_that_arc",
-    "archive::an_archived_match_outlasts_every_machine_if_they_are_replaced",
-    "cells::a_cell_is_neither_forgotten_with_etcds_data_nor_confused_with_t",
-    "cells::a_gateway_without_etcd_learns_of_other_cells_from_its_hosts_and",
-    "decommission::a_cell_grows_and_shrinks_again_and_again_under_the_same_",
-    "decommission::a_lone_host_does_not_say_that_an_id_is_removed_when_a_ne",
-    "decommission::a_removed_host_stops_on_its_old_disk_and_leaves_the_cell",
-    "defaults::turns_replays_and_keys_are_closed_to_other_users",
-    "feed_gaps::a_host_that_is_added_beside_a_dead_one_does_not_hold_the_fe",
-    "feed_gaps::the_feed_does_not_say_caught_up_while_two_hosts_that_may_ha",
-    "gone_matches::a_match_that_may_be_lost_gets_a_final_answer_but_only_fr",
-    "health::a_node_that_started_in_1970_joins_its_cell",
-    "health::a_node_that_started_with_a_wrong_clock_goes_by_its_cells",
-    "large_replays::nor_does_a_replay_from_another_hosts_folder_or_from_its",
-    "removal::a_host_that_may_have_the_last_copy_of_a_replay_is_removed_onl",
-    "retirement::an_heir_with_folders_keeps_three_copies_of_what_it_has_inh",
-    "saves::a_fork_that_has_a_note_from_an_earlier_try_is_listed_once_with_",
-    "saves::snapshots_and_the_notes_of_forks_expire_with_the_replays",
-    "search::a_match_that_was_archived_long_after_its_end_is_found_for_as_l",
-    "search::a_search_is_incomplete_while_a_groups_hosts_are_silent_or_have",
-    "search::matches_from_before_the_index_are_found_in_folders_and_damage_",
-    "season::cut_offs::a_cut_off_is_read_back_after_a_move_and_expires_like",
-    "season::cut_offs::a_cut_off_is_told_archived_in_folders_and_resumed",
-];
-
-fn is_about_folders() -> bool {
-    let thread = std::thread::current();
-    FOLDER_TESTS.iter().any(|name| thread.name().is_some_and(|it| it.starts_with(name)))
-}
-
 pub fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..")
 }
@@ -138,15 +94,24 @@ impl Lab {
 
     /// The same, but it waits only until they are ready, and not until `health` passes.
     pub fn with_unwell_hosts(mut self, flags: [&str; 3]) -> Lab {
+        self.start_hosts(flags);
+        self.await_ready_hosts();
+        self
+    }
+
+    /// Starts hosts 1 to 3, and waits for nothing.
+    pub fn start_hosts(&mut self, flags: [&str; 3]) {
         (1..).zip(flags).for_each(|(id, flags)| self.plan(id, "host", flags));
         let peers: Vec<_> = (1..=3).map(|id| self.as_peer(id)).collect();
         self.servers.values_mut().for_each(|server| server.arguments.extend(peers.clone()));
         (1..=3).for_each(|id| self.start(id));
+    }
+
+    pub fn await_ready_hosts(&self) {
         let is_ready = |id| {
             self.api(id).try_send("GET /readyz", None, vec![]).is_some_and(|it| it.status == 200)
         };
         until("the hosts are ready", || (1..=3).all(is_ready).then_some(()));
-        self
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -160,7 +125,7 @@ impl Lab {
         if role == "host" {
             line += &format!(" --peer-address {peer_address}");
         }
-        if role == "host" && !flags.contains("--archive") && !is_about_folders() {
+        if role == "host" && !flags.contains("--archive") {
             line += &format!(" --archive={}", self.store.url());
             if !self.store.log.exists() {
                 self.store.restart().unwrap();

@@ -133,7 +133,7 @@ fn uploads_whose_callers_hang_up_are_checked_within_their_keys_share() {
 }
 
 #[test]
-fn nor_does_a_replay_from_another_hosts_folder_or_from_its_segments() {
+fn nor_does_a_replay_from_the_store_or_from_its_segments() {
     let (mut lab, old) = (Lab::new(false).with_cell(HASTY), recorded(2));
     let route = |id| format!("GET /v1/matches/{id}/replay");
     let stored = archived(&lab, &old).status.id;
@@ -144,22 +144,18 @@ fn nor_does_a_replay_from_another_hosts_folder_or_from_its_segments() {
     end(&lab.api(1), held);
 
     (1..=3).for_each(|host| lab.kill(host));
-    std::fs::remove_dir_all(lab.path("data-3.archive/replays")).ok();
     // No host can archive, and none has the reserve.
+    let name = format!("replays/0/{}/{held}.replay/in-the-way", held.group());
+    std::fs::create_dir_all(lab.store.objects().join(name)).unwrap();
     for host in 1..=3 {
         lab.server(host).arguments.push("--disk-reserve-mib=4000000000".into());
-        std::fs::create_dir_all(lab.path(&format!(
-            "data-{host}.archive/replays/0/{}/{held}.replay/in-the-way",
-            held.group()
-        )))
-        .unwrap();
         lab.start(host);
     }
     let leader = lab.api(1).status_once(held, |status| status.leader.is_some()).leader.unwrap().0;
-    let asked = [(3, stored), (leader, held), (2, stored)].map(|(host, id)| (lab.api(host), id));
+    let asked = [(3, stored), (leader, held)].map(|(host, id)| (lab.api(host), id));
     let statuses = std::thread::scope(|threads| {
         let ask = |(api, id): (Api, _)| threads.spawn(move || api.call(&route(id)).status);
         asked.map(ask).map(|thread| thread.join().unwrap())
     });
-    assert_eq!(statuses, [503, 503, 200]);
+    assert_eq!(statuses, [503, 503]);
 }

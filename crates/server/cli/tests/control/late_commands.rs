@@ -116,7 +116,7 @@ fn a_late_order_to_close_or_reopen_a_cell_undoes_no_later_one() {
     let _etcd = start_etcd(&lab, "etcd", ports);
     [11, 12, 13].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
     for id in [21, 22, 23] {
-        let flags = format!("--etcd http://{} --cell 2 --archive archive", ports[0]);
+        let flags = format!("--etcd http://{} --cell 2", ports[0]);
         plan_behind_proxy(&mut lab, id, &flags, &network);
         lab.start(id);
     }
@@ -137,7 +137,7 @@ fn a_late_order_to_close_or_reopen_a_cell_undoes_no_later_one() {
 #[test]
 fn a_late_accept_archive_gives_up_nothing_that_went_missing_after_it() {
     let (mut lab, network) = (Lab::new(false), Arc::<Mutex<Network>>::default());
-    let flags = format!("{HASTY} --archive shared");
+    let flags = HASTY.to_owned();
     (1..=3).for_each(|id| plan_behind_proxy(&mut lab, id, &flags, &network));
     let peers: Vec<_> = (1..=3).map(|id| lab.as_peer(id)).collect();
     lab.plan(4, "gateway", "");
@@ -149,14 +149,14 @@ fn a_late_accept_archive_gives_up_nothing_that_went_missing_after_it() {
     // With more matches than hosts, some stream has a second batch, which names the first.
     ["a", "b", "c", "d"].into_iter().for_each(|label| _ = archive_a_match(&lab, label));
     hold_up(&network, ACCEPT_ARCHIVE, &api, accept);
-    let second = objects(&lab.path("shared")).into_keys().find(|path| path.ends_with("0/1.json"));
-    let first = lab.path("shared").join(second.unwrap()).with_file_name("0.json");
+    let second = objects(&lab.store.objects()).into_keys().find(|path| path.ends_with("0/1.json"));
+    let first = lab.store.objects().join(second.unwrap()).with_file_name("0.json");
     std::fs::remove_file(&first).unwrap();
     assert_eq!(catch_up(&lab, String::new()), None);
     assert!(is_refused_late(&network, "nothing is known") && !first.exists(), "a result is gone");
 
     // The volume is unmounted twice, and the order is for the first time.
-    let (mounted, away) = (lab.path("shared/cells"), lab.path("away"));
+    let (mounted, away) = (lab.store.objects().join("cells"), lab.path("away"));
     let unmount = || {
         std::fs::rename(&mounted, &away).unwrap();
         (1..=3).for_each(|id| lab.await_problem(4, &format!("Host {id} does not find")));
@@ -218,7 +218,7 @@ fn of_two_hosts_that_are_drained_at_once_only_one_goes() {
 fn a_fork_whose_creation_was_lost_before_a_power_cut_is_made_once_its_parent_is_no_longer_held() {
     const LABEL: &str = "only the creation carries this";
     let (mut lab, network) = (Lab::new(false), Arc::<Mutex<Network>>::default());
-    (1..=3).for_each(|id| plan_behind_proxy(&mut lab, id, "--archive shared", &network));
+    (1..=3).for_each(|id| plan_behind_proxy(&mut lab, id, "", &network));
     let peers: Vec<_> = (1..=3).map(|id| lab.as_peer(id)).collect();
     lab.plan(4, "gateway", "");
     lab.servers.values_mut().for_each(|server| server.arguments.extend(peers.clone()));

@@ -1,7 +1,6 @@
 //! The control plane, through the real binary: the API, the archive, the registry and the tools.
 //! Every answer that any of these tests gets is checked against `docs/openapi.json`.
 
-mod absent_volumes;
 mod addresses;
 mod admission;
 mod advice;
@@ -31,14 +30,12 @@ mod import;
 mod json;
 mod lab;
 mod large_replays;
-mod last_copies;
 mod late_commands;
 mod matchmaker;
 mod moves;
 mod openapi;
 mod operator;
 mod ordinary_buckets;
-mod other_folders;
 mod passes;
 mod player;
 mod regions;
@@ -61,4 +58,3 @@ mod upgrades;
 mod wiped_hosts;
 mod witness;
 mod write_once;
-mod zones;

@@ -1,7 +1,7 @@
-//! A move of the archive loses nothing, though a host misses it or a file is copied badly.
+//! A move of the archive loses nothing, though a host misses it.
 
-use crate::archive::{HASTY, plan_s3, replay, start_s3};
-use crate::archive_faults::{archive_a_match, folder, objects};
+use crate::archive::{HASTY, plan_s3, start_s3};
+use crate::archive_faults::archive_a_match;
 use crate::archive_place::restart;
 use crate::lab::{Lab, until};
 use ironfield_loadtest::cluster::disk;
@@ -14,7 +14,7 @@ fn accept_archive(lab: &Lab) {
 
 /// Moves these hosts from the prefix `old` to `new`.
 fn move_to_new_prefix(lab: &mut Lab, hosts: &[u32]) {
-    hosts.iter().for_each(|&host| restart(lab, host, Some("s3://bucket/new")));
+    hosts.iter().for_each(|&host| restart(lab, host, "s3://bucket/new"));
     for section in ["replays", "feed"] {
         let place = |prefix| lab.path(&format!("s3/bucket/{prefix}/{section}"));
         disk::copy(&place("old"), &place("new")).unwrap();
@@ -51,7 +51,7 @@ fn a_host_on_a_backup_from_before_a_move_does_not_believe_the_old_bucket() {
 
     (1..=3).for_each(|host| lab.kill(host));
     disk::copy(&lab.path("backup"), &lab.path("data-3")).unwrap();
-    restart(&mut lab, 3, Some("s3://bucket/old"));
+    restart(&mut lab, 3, "s3://bucket/old");
     assert_the_feed_does_not_end_before(&lab, &cursor, "Host 3 waits for another host to confirm");
     lab.start(1);
     assert_the_feed_does_not_end_before(&lab, &cursor, HAS_HEARD);
@@ -98,31 +98,4 @@ fn a_host_that_was_frozen_during_a_move_does_not_believe_the_old_bucket() {
     archive_a_match(&lab, "newer");
     lab.signal(3, libc::SIGCONT);
     assert_the_feed_does_not_end_before(&lab, &cursor, HAS_HEARD);
-}
-
-#[test]
-fn health_passes_after_a_move_only_once_every_object_has_been_read_back() {
-    let mut lab = Lab::new(false);
-    let address = plan_s3(&mut lab);
-    let _s3 = start_s3(&lab, address);
-    let mut lab = lab.with_cell(HASTY);
-    let id = archive_a_match(&lab, "older");
-    lab.await_members(1, 3);
-    (1..=3).for_each(|host| restart(&mut lab, host, Some("s3://bucket/new")));
-    // The replay, its status and its batch are each cut short.
-    let (bucket, whole) = (lab.path("s3/bucket/new"), objects(&folder(&lab, 1)));
-    for (path, bytes) in &whole {
-        std::fs::create_dir_all(bucket.join(path).parent().unwrap()).unwrap();
-        std::fs::write(bucket.join(path), &bytes[..bytes.len() - 1]).unwrap();
-    }
-    accept_archive(&lab);
-    let words = format!("damaged files in the archive after its move: {}, such as", whole.len());
-    until("health names them", || {
-        let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
-        assert!(!cell.problems.is_empty(), "the old archive may be deleted");
-        cell.problems.iter().any(|it| it.contains(&words)).then_some(())
-    });
-    whole.iter().for_each(|(path, bytes)| std::fs::write(bucket.join(path), bytes).unwrap());
-    lab.await_members(1, 3);
-    replay(&lab.api(2), id);
 }

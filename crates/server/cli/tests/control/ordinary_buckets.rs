@@ -1,6 +1,6 @@
 //! What the results feed costs in a bucket, and the habits of ordinary buckets.
 
-use crate::archive::{HASTY, follow, plan_s3, result_of, start_s3};
+use crate::archive::{HASTY, follow, result_of};
 use crate::archive_faults::archive_a_match;
 use crate::feed_gaps::catch_up;
 use crate::lab::{Lab, text, until};
@@ -8,8 +8,7 @@ use crate::player::play;
 use crate::seaweed::{IN_BUCKET, Seaweed};
 use ironfield_protocol::api::FeedPage;
 use ironfield_protocol::api::ProblemCode::BadRequest;
-use reqwest::Method;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 fn cell_on_seaweed(flags: &str) -> (Lab, Seaweed) {
     let mut lab = Lab::new(false);
@@ -22,7 +21,7 @@ fn page(lab: &Lab, host: u32, query: &str) -> FeedPage {
 }
 
 #[test]
-fn an_idle_reader_costs_one_request_a_minute_after_restarts_and_beside_a_dead_host() {
+fn an_empty_page_lists_no_finished_stream_after_restarts_and_beside_a_dead_host() {
     let (mut lab, bucket) = cell_on_seaweed("");
     let mut cursor = String::new();
     let mut read_then_idle = |lab: &Lab, id, hosts: &[u32]| {
@@ -31,14 +30,16 @@ fn an_idle_reader_costs_one_request_a_minute_after_restarts_and_beside_a_dead_ho
             "a result was missed"
         );
         cursor = until("the feed's end", || catch_up(lab, cursor.clone()));
-        let began = Instant::now();
         let requests = bucket.requests_during(|| {
             hosts
                 .repeat(8)
                 .into_iter()
                 .for_each(|it| assert!(page(lab, it, &cursor).events.is_empty()));
         });
-        assert!(requests.len() as u64 <= 1 + began.elapsed().as_secs() / 60, "{requests:#?}");
+        // Each page lists the streams, the check-ins, and the shelves and last batches of each host's present stream.
+        let listings = requests.iter().filter(|it| it.contains("prefix=") && it.contains("feed"));
+        let (pages, count) = (8 * hosts.len(), listings.count());
+        assert!((pages..=pages * (1 + 2 * 3)).contains(&count), "{requests:#?}");
     };
     for (round, restarted) in [&[1][..], &[2], &[1, 2, 3]].into_iter().enumerate() {
         let id = archive_a_match(&lab, &format!("round-{round}"));
@@ -53,29 +54,11 @@ fn an_idle_reader_costs_one_request_a_minute_after_restarts_and_beside_a_dead_ho
     read_then_idle(&lab, id, &[2, 1]);
 }
 
-/// If the other two were only cut off, they would list nothing, and say that the feed ends before that batch.
-#[test]
-fn a_lone_host_gives_out_only_the_batches_that_another_has_heard_of() {
-    let (mut lab, bucket) = cell_on_seaweed("");
-    archive_a_match(&lab, "heard");
-    let heard = page(&lab, 1, "");
-    [2, 3].into_iter().for_each(|host| lab.kill(host));
-    let batch = format!(r#"{{"previous":null,"events":{}}}"#, serde_json::json!(heard.events));
-    bucket.send(Method::PUT, "feed/0/7/0/0.json", batch.leak()).unwrap();
-    assert_eq!(page(&lab, 1, "").events.len(), heard.events.len(), "nobody else knows of the copy");
-    assert!(lab.api(1).try_get::<FeedPage>(&format!("/v1/feed?cursor={}", heard.cursor)).is_none());
-
-    lab.start(2);
-    for host in [1, 2] {
-        assert_eq!(page(&lab, host, &heard.cursor).events.len(), 1);
-    }
-}
-
 #[test]
 fn a_reader_waits_for_news_at_any_node() {
-    let mut in_folders = Lab::new(false).with_cell(HASTY);
+    let mut in_store = Lab::new(false).with_cell(HASTY);
     let (mut in_bucket, _bucket) = cell_on_seaweed("");
-    for lab in [&mut in_folders, &mut in_bucket] {
+    for lab in [&mut in_store, &mut in_bucket] {
         lab.plan(4, "gateway", &lab.as_peer(1));
         lab.start(4);
         lab.await_members(4, 4);
@@ -101,44 +84,23 @@ fn a_reader_waits_for_news_at_any_node() {
 }
 
 #[test]
-fn a_deleted_mark_is_put_back_unless_the_whole_bucket_has_been_emptied() {
-    let (lab, bucket) = cell_on_seaweed("");
-    archive_a_match(&lab, "before");
-    let marks = bucket.keys("cells/");
-    bucket.delete("cells/");
-    let id = archive_a_match(&lab, "after");
-    follow(&lab.api(2), &mut String::new(), result_of(id));
-    until("the founding is back too", || (bucket.keys("cells/") == marks).then_some(()));
-    lab.await_members(1, 3);
-
-    ["replays/", "feed/", "cells/"].into_iter().for_each(|it| bucket.delete(it));
-    (1..=3).for_each(|it| {
-        lab.await_problem(1, &format!("Host {it} does not find the cell's archive"))
-    });
-    assert_eq!(lab.api(1).call(&format!("GET /v1/matches/{id}/replay")).status, 503);
-}
-
-/// Tools delete in the order of the keys, so the mark goes long before the feed and the replays.
-#[test]
-fn a_bucket_that_is_emptied_slowly_does_not_pass_for_one_with_a_lifecycle_rule() {
+fn a_bucket_that_is_emptied_slowly_denies_nothing_from_the_moment_that_its_mark_goes() {
     let (lab, bucket) = cell_on_seaweed("");
     let id = archive_a_match(&lab, "before");
+    // Tools delete in the order of the keys, so the mark goes long before the feed and the replays.
     bucket.delete("cells/");
-    until("the mark is put back", || bucket.keys("cells/0/mark").pop());
-    ["feed/", "index/", "replays/"].into_iter().for_each(|it| bucket.delete(it));
     (1..=3).for_each(|it| lab.await_problem(1, &format!("Host {it} does not find the cell's")));
+    ["feed/", "index/", "replays/"].into_iter().for_each(|it| bucket.delete(it));
     assert_eq!(lab.api(1).call(&format!("GET /v1/matches/{id}/replay")).status, 503);
     lab.run_ok(2, "admin accept-archive");
     follow(&lab.api(2), &mut String::new(), result_of(archive_a_match(&lab, "after")));
 }
 
 #[test]
-fn a_bucket_that_is_emptied_across_a_restart_denies_nothing_and_one_order_accepts_that() {
+fn a_bucket_that_has_lost_all_but_its_mark_denies_nothing_and_one_order_accepts_that() {
     let (mut lab, bucket) = cell_on_seaweed("");
     let id = archive_a_match(&lab, "first");
     lab.await_members(1, 3);
-    bucket.delete("cells/");
-    until("the mark is put back", || bucket.keys("cells/0/mark").pop());
     (1..=3).for_each(|host| lab.kill(host));
     (1..=3).for_each(|host| lab.start(host));
     lab.await_members(1, 3);
@@ -148,7 +110,7 @@ fn a_bucket_that_is_emptied_across_a_restart_denies_nothing_and_one_order_accept
     for host in 1..=3 {
         assert_eq!(lab.api(host).call(&format!("GET /v1/matches/{id}")).status, 503);
     }
-    (1..=3).for_each(|it| lab.await_problem(1, &format!("Host {it} does not find the cell's")));
+    lab.await_problem(1, "or `ironfield admin accept-archive` is run");
     lab.run_ok(2, "admin accept-archive");
     for id in ["e", "f", "g", "h"].map(|label| archive_a_match(&lab, label)) {
         follow(&lab.api(3), &mut String::new(), result_of(id));
@@ -162,7 +124,6 @@ fn a_batch_from_after_a_bucket_was_emptied_does_not_bring_its_mark_back() {
     let (lab, bucket) = cell_on_seaweed("");
     let created = lab.api(1).create("k", serde_json::json!({ "spec": { "turn_hz": 50 } }));
     bucket.delete("cells/");
-    // A divergence is announced with no look at the mark.
     created
         .passes
         .iter()
@@ -180,27 +141,6 @@ fn the_feed_has_an_end_again_once_an_emptied_bucket_is_accepted() {
     (1..=3).for_each(|it| lab.await_problem(1, &format!("Host {it} does not find the cell's")));
     lab.run_ok(2, "admin accept-archive");
     until("the feed has an end", || catch_up(&lab, String::new()));
-}
-
-#[test]
-fn the_mark_and_the_founding_are_written_again_before_they_are_a_day_old() {
-    let mut lab = Lab::new(false);
-    let address = plan_s3(&mut lab);
-    // This server's objects are files, whose dates can be set.
-    let _s3 = start_s3(&lab, address);
-    let lab = lab.with_cell(IN_BUCKET);
-    let founding = until("the founding is recorded", || {
-        std::fs::read_dir(lab.path("s3/bucket/cells/0/foundings")).ok()?.next()?.ok()
-    });
-    let files = [founding.path(), lab.path("s3/bucket/cells/0/mark")];
-    let yesterday = SystemTime::now() - Duration::from_secs(23 * 3600);
-    files.iter().for_each(|it| std::fs::File::open(it).unwrap().set_modified(yesterday).unwrap());
-    for file in files {
-        until("it is renewed", || {
-            (file.metadata().ok()?.modified().ok()? > yesterday).then_some(())
-        });
-    }
-    archive_a_match(&lab, "after");
 }
 
 #[test]
@@ -235,7 +175,9 @@ fn the_last_batch_of_a_stream_is_still_missed_after_a_rolling_restart() {
     for host in 1..=3 {
         lab.kill(host);
         lab.start(host);
-        (1..=3).for_each(|it| lab.await_members(it, 3));
+        until("it is ready", || {
+            lab.api(host).try_send("GET /readyz", None, vec![]).filter(|it| it.status == 200)
+        });
     }
     assert_a_batch_is_missed(&lab);
 }

@@ -16,7 +16,7 @@ fn cluster(regions: &[&str]) -> (Lab, ChildGuard) {
     for (cell, region) in (1..).zip(regions) {
         for id in 10 * cell + 1..=10 * cell + 3 {
             let place = format!("--etcd http://{} --cell {cell} --region {region}", ports[0]);
-            lab.plan(id, "host", &format!("{place} --archive archive --linger-s 0.2"));
+            lab.plan(id, "host", &format!("{place} --linger-s 0.2"));
             lab.start(id);
         }
     }

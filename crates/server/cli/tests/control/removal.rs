@@ -1,7 +1,7 @@
 //! `admin remove` takes away no host that may have the last copy of anything.
 
 use crate::archive::{HASTY, follow, replay, result_of};
-use crate::archive_faults::{archive_a_match, folder, objects};
+use crate::archive_faults::archive_a_match;
 use crate::lab::{Lab, text, until};
 use ironfield_protocol::api::Cluster;
 
@@ -37,17 +37,16 @@ pub fn await_refusal(lab: &Lab, host: u32, words: &str) {
 }
 
 #[test]
-fn hosts_that_are_given_up_hand_their_archive_over_and_can_then_all_be_removed() {
+fn hosts_that_are_given_up_hand_their_groups_over_and_can_then_all_be_removed() {
     let mut lab = Lab::new(false).with_cell(HASTY);
     let id = archive_a_match(&lab, "kept");
     grow(&mut lab, &[4, 5, 6]);
-    let whole = objects(&folder(&lab, 1));
     give_up(&lab, &[1, 2, 3]);
     until("they have handed everything over", || {
         let cell: Cluster = lab.api(4).try_get("/v1/cluster")?;
         let is_done = cell.nodes.iter().all(|node| !node.repairing_archive)
             && cell.nodes[..3].iter().all(|node| node.groups_held == 0);
-        (is_done && (4..=6).all(|host| objects(&folder(&lab, host)) == whole)).then_some(())
+        is_done.then_some(())
     });
     (1..=3).for_each(|host| lab.signal(host, libc::SIGTERM));
     for host in 1..=3 {
@@ -66,23 +65,6 @@ fn a_host_is_not_removed_while_the_other_hosts_of_its_groups_are_silent() {
     grow(&mut lab, &[4]);
     (1..=3).for_each(|host| lab.kill(host));
     await_refusal(&lab, 3, "host(s) 1, 2 do not answer");
-}
-
-#[test]
-fn a_host_that_may_have_the_last_copy_of_a_replay_is_removed_only_once_its_loss_is_accepted() {
-    let mut lab = Lab::new(false).with_cell(HASTY);
-    archive_a_match(&lab, "kept");
-    grow(&mut lab, &[4]);
-    lab.kill(3);
-    [1, 2, 4].into_iter().for_each(|host| lab.switch(host, "archive_down on"));
-    for host in [1, 2] {
-        std::fs::rename(folder(&lab, host), lab.path(&format!("gone-{host}"))).unwrap();
-    }
-    give_up(&lab, &[3]);
-    [1, 2, 4].into_iter().for_each(|host| lab.switch(host, "archive_down off"));
-    await_refusal(&lab, 3, "may have the last copies");
-    lab.run_ok(4, "admin accept-loss 3");
-    until("it is removed", || lab.run(4, "admin remove 3").status.success().then_some(()));
 }
 
 /// Hosts 1 to 3 have a live match, and hosts 4 and 5 have joined them.

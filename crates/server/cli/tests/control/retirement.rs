@@ -1,7 +1,7 @@
 //! Retiring a cell by the runbook, and every short cut that would lose a replay or a result.
 
 use crate::archive::{HASTY, plan_s3, start_s3};
-use crate::archive_faults::{folder, objects};
+use crate::archive_faults::objects;
 use crate::archive_place::restart;
 use crate::cells::{await_cells, init, join, start_etcd};
 use crate::desyncs::leave_evidence_aside;
@@ -19,11 +19,12 @@ use std::time::{Duration, Instant};
 
 const LEAVING: [u32; 3] = [21, 22, 23];
 
-/// Cells 1 and 2. `flags` are for the hosts of cell 1.
+/// Cells 1 and 2. `flags` are for the hosts of cell 1, and `STORE` in them is the URL of the lab's store.
 fn two_cells(flags: &str) -> (Lab, ChildGuard) {
     let mut lab = Lab::new(false);
     let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
-    let etcd = start_etcd(&lab, "etcd", ports);
+    let (etcd, flags) = (start_etcd(&lab, "etcd", ports), flags.replace("STORE", &lab.store.url()));
+    lab.store.restart().unwrap();
     for id in [11, 12, 13] {
         lab.plan(id, "host", &format!("--etcd http://{} --cell 1 {flags}", ports[0]));
         lab.start(id);
@@ -60,7 +61,7 @@ fn feed(lab: &Lab, query: &str) -> (Vec<MatchId>, String) {
 
 #[test]
 fn a_cell_is_retired_only_once_it_has_archived_every_match_and_its_heir_serves_them() {
-    let (mut lab, _etcd) = two_cells("--archive archive");
+    let (mut lab, _etcd) = two_cells("");
     let api = lab.api(11);
     let id = api.create("last", json!({ "cell": 2 })).status.id;
     let ((_, heirs_cursor), (_, cursor)) = (feed(&lab, "cell=1"), feed(&lab, "cell=2"));
@@ -107,12 +108,13 @@ fn a_cell_is_retired_only_once_it_has_archived_every_match_and_its_heir_serves_t
 
 #[test]
 fn a_cell_that_has_only_a_copy_of_the_archive_inherits_it_only_if_loss_is_accepted() {
-    let (mut lab, _etcd) = two_cells("--archive other");
+    let (mut lab, _etcd) = two_cells("--archive=STORE/other");
     let id = lab.api(11).create("last", json!({ "cell": 2 })).status.id;
     lab.api(11).call(&format!("POST /v1/matches/{id}/end")).bytes();
     close(&lab);
     for section in ["replays", "feed", "cells"] {
-        let [from, to] = ["archive", "other"].map(|it| lab.path(&format!("{it}/{section}/2")));
+        let [from, to] =
+            ["", "other/"].map(|it| lab.store.objects().join(format!("{it}{section}/2")));
         std::fs::create_dir_all(to.parent().unwrap()).unwrap();
         disk::copy(&from, &to).unwrap();
     }
@@ -124,21 +126,30 @@ fn a_cell_that_has_only_a_copy_of_the_archive_inherits_it_only_if_loss_is_accept
 }
 
 #[test]
-fn a_cell_that_keeps_replays_less_long_expires_anothers_only_if_loss_is_accepted() {
-    let (mut lab, _etcd) = two_cells("--archive archive --retention-days 0.00005");
+fn an_heir_expires_what_it_has_inherited_by_the_retired_cells_retention() {
+    let (mut lab, _etcd) = two_cells("--retention-days 0.00005");
+    for id in LEAVING {
+        lab.kill(id);
+        lab.server(id).arguments.push("--retention-days=0.0003".into());
+        lab.start(id);
+        lab.await_members(id, 3);
+    }
+    let began = Instant::now();
     let id = lab.api(11).create("last", json!({ "cell": 2 })).status.id;
     lab.api(11).call(&format!("POST /v1/matches/{id}/end")).bytes();
     close_and_stop(&mut lab);
     assert_refused(&lab, "admin retire-cell 2", "less long");
-    let replay = lab.path(&format!("archive/replays/2/{}/{id}.replay", id.group()));
+    let replay = lab.store.objects().join(format!("replays/2/{}/{id}.replay", id.group()));
     assert!(replay.exists());
     lab.run_ok(11, "admin retire-cell 2 --accept-loss");
     until("the replay has expired", || (!replay.exists()).then_some(()));
+    // That retention is 26 s, and dates are whole seconds. A busy machine can only make the replay last longer.
+    assert!(began.elapsed() >= Duration::from_secs(24), "it went by the heir's retention");
 }
 
 #[test]
 fn an_heir_that_has_changed_since_the_cell_was_closed_is_refused() {
-    let (mut lab, _etcd) = two_cells("--archive archive");
+    let (mut lab, _etcd) = two_cells("");
     close_and_stop(&mut lab);
     lab.kill(13);
     lab.server(13).arguments.push("--retention-days=30".into());
@@ -151,35 +162,8 @@ fn an_heir_that_has_changed_since_the_cell_was_closed_is_refused() {
 }
 
 #[test]
-fn an_heir_with_folders_keeps_three_copies_of_what_it_has_inherited() {
-    let (mut lab, _etcd) = two_cells("");
-    let id = lab.api(11).create("last", json!({ "cell": 2 })).status.id;
-    lab.api(11).call(&format!("POST /v1/matches/{id}/end")).bytes();
-    close_and_stop(&mut lab);
-    // Only one of the heir's folders is given the files.
-    for section in ["replays", "feed"] {
-        let [from, to] = [lab.path("archive"), folder(&lab, 11)].map(|it| it.join(section));
-        std::fs::create_dir_all(&to).unwrap();
-        disk::copy(&from.join("2"), &to.join("2")).unwrap();
-    }
-    lab.run_ok(11, "admin retire-cell 2 --accept-loss");
-    await_cells(&lab, 12, 1);
-    lab.await_members(11, 3);
-
-    lab.kill(11);
-    std::fs::remove_dir_all(folder(&lab, 11)).unwrap();
-    lab.start(11);
-    lab.await_members(11, 3);
-    lab.api(12).call(&format!("GET /v1/matches/{id}/replay")).bytes();
-    assert!(feed(&lab, "cell=1").0.contains(&id));
-    for host in [11, 12, 13] {
-        assert!(folder(&lab, host).join(format!("replays/2/{}/{id}.replay", id.group())).exists());
-    }
-}
-
-#[test]
 fn a_cell_is_not_closed_while_a_group_may_be_gone_without_a_trace() {
-    let (mut lab, _etcd) = two_cells("--archive archive");
+    let (mut lab, _etcd) = two_cells("");
     let id = lab.api(11).create("gone", json!({ "cell": 2 })).status.id;
     lab.api(11).call(&format!("POST /v1/matches/{id}/end")).bytes();
     close_and_stop(&mut lab);
@@ -220,7 +204,7 @@ fn two_cells_that_are_closed_at_once_leave_one_open() {
 
 #[test]
 fn the_retry_of_an_interrupted_create_puts_no_match_in_a_cell_that_was_found_empty() {
-    let (lab, _etcd) = two_cells("--archive archive");
+    let (lab, _etcd) = two_cells("");
     let create = |api: &Api, key: u64| {
         api.unchecked("POST /v1/matches", Some(&key.to_string()), r#"{"cell": 2}"#.into())
     };
@@ -246,7 +230,7 @@ fn the_retry_of_an_interrupted_create_puts_no_match_in_a_cell_that_was_found_emp
 
 #[test]
 fn a_cell_is_not_retired_to_an_heir_that_does_not_speak_its_format() {
-    let (mut lab, _etcd) = two_cells("--archive archive --format-max=3");
+    let (mut lab, _etcd) = two_cells("--format-max=3");
     await_format(&lab, LEAVING.into_iter(), Format::NEWEST);
     until("it names the upgrade", || {
         let output = lab.run(21, "admin close-cell 2");
@@ -264,7 +248,7 @@ fn a_cell_is_not_retired_to_an_heir_that_does_not_speak_its_format() {
 
 #[test]
 fn a_cell_is_not_closed_while_its_readers_wait_for_a_missing_batch() {
-    let (lab, _etcd) = two_cells("--archive archive");
+    let (lab, _etcd) = two_cells("");
     // With more matches than hosts, some stream has a second batch, which names the first.
     for key in ["a", "b", "c", "d"] {
         let id = lab.api(21).create(key, json!({ "cell": 2 })).status.id;
@@ -273,8 +257,8 @@ fn a_cell_is_not_closed_while_its_readers_wait_for_a_missing_batch() {
     }
     close(&lab);
     let is_second = |it: &PathBuf| it.starts_with("./feed/2") && it.ends_with("0/1.json");
-    let second = objects(&lab.path("archive")).into_keys().find(is_second).unwrap();
-    std::fs::remove_file(lab.path("archive").join(second.with_file_name("0.json"))).unwrap();
+    let second = objects(&lab.store.objects()).into_keys().find(is_second).unwrap();
+    std::fs::remove_file(lab.store.objects().join(second.with_file_name("0.json"))).unwrap();
     until("health names the batch", || {
         lab.api(21).call("GET /v1/feed?cell=2");
         text(&lab.run(21, "admin health")).contains("cannot find batches").then_some(())
@@ -284,8 +268,8 @@ fn a_cell_is_not_closed_while_its_readers_wait_for_a_missing_batch() {
 
 #[test]
 fn a_cell_is_not_closed_while_a_host_has_evidence_that_the_archive_lacks() {
-    let (lab, _etcd) = two_cells("--archive archive");
-    let state = leave_evidence_aside(&lab, 21, 2, "archive");
+    let (lab, _etcd) = two_cells("");
+    let state = leave_evidence_aside(&lab, 21, 2, "store/archive");
     until("the evidence keeps the cell open", || {
         text(&lab.run(11, "admin close-cell 2")).contains("evidence").then_some(())
     });
@@ -331,7 +315,7 @@ fn an_heir_misses_a_last_batch_that_vanished_before_anybody_read_it() {
 /// Closes cell 2, and moves it to the prefix `new`, short of `accept-archive`.
 fn close_and_copy(lab: &mut Lab) {
     close(lab);
-    LEAVING.into_iter().for_each(|host| restart(lab, host, Some("s3://bucket/new")));
+    LEAVING.into_iter().for_each(|host| restart(lab, host, "s3://bucket/new"));
     for section in ["replays", "feed"] {
         let [from, to] = ["s3/bucket", "s3/bucket/new"].map(|it| lab.path(it).join(section));
         std::fs::create_dir_all(&to).unwrap();
@@ -353,25 +337,8 @@ fn a_cell_that_has_moved_its_archive_since_it_was_closed_is_not_retired() {
 }
 
 #[test]
-fn a_cell_is_not_closed_while_its_move_has_left_a_damaged_copy() {
-    let (mut lab, _servers, id) = two_cells_in_a_bucket();
-    close_and_copy(&mut lab);
-    let [old, new] = ["s3/bucket", "s3/bucket/new"]
-        .map(|it| lab.path(&format!("{it}/replays/2/{}/{id}.replay", id.group())));
-    std::fs::write(&new, &std::fs::read(&old).unwrap()[..50]).unwrap();
-    accept_archive(&lab);
-    until("it names the damage", || {
-        let output = lab.run(21, "admin close-cell 2");
-        assert!(!output.status.success(), "it has closed");
-        text(&output).contains("damaged files").then_some(())
-    });
-    std::fs::copy(old, new).unwrap();
-    close(&lab);
-}
-
-#[test]
 fn a_cell_that_has_lengthened_its_retention_since_it_was_closed_is_not_retired() {
-    let (mut lab, _etcd) = two_cells("--archive archive --retention-days=30");
+    let (mut lab, _etcd) = two_cells("--retention-days=30");
     for id in LEAVING {
         lab.kill(id);
         lab.server(id).arguments.push("--retention-days=30".into());
@@ -389,13 +356,12 @@ fn a_cell_that_has_lengthened_its_retention_since_it_was_closed_is_not_retired()
 }
 
 #[test]
-#[should_panic(expected = "the heir has deleted the replay")]
 fn accepting_a_cells_loss_does_not_shorten_the_life_of_its_replays() {
-    let (mut lab, _etcd) = two_cells("--archive archive --retention-days 0.00005");
+    let (mut lab, _etcd) = two_cells("--retention-days 0.00005");
     let replay_in = |lab: &Lab, cell: u32, key: &str| {
         let id = lab.api(11).create(key, json!({ "cell": cell })).status.id;
         lab.api(11).call(&format!("POST /v1/matches/{id}/end")).bytes();
-        let replay = lab.path(&format!("archive/replays/{cell}/{}/{id}.replay", id.group()));
+        let replay = lab.store.objects().join(format!("replays/{cell}/{}/{id}.replay", id.group()));
         until("it is archived", || replay.exists().then_some(()));
         replay
     };
@@ -413,7 +379,7 @@ fn accepting_a_cells_loss_does_not_shorten_the_life_of_its_replays() {
 #[test]
 #[should_panic(expected = "a second match")]
 fn a_key_outlives_the_cell_of_its_match() {
-    let (mut lab, _etcd) = two_cells("--archive archive");
+    let (mut lab, _etcd) = two_cells("");
     let api = lab.api(11);
     let create = |key: u32| api.create(&key.to_string(), json!({})).status.id;
     let (key, id) = (0..).map(|key| (key, create(key))).find(|it| it.1.cell().0 == 2).unwrap();

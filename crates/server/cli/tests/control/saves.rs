@@ -16,7 +16,6 @@ use ironfield_protocol::turn::{Event, Input, TurnWriter};
 use ironfield_protocol::{Agreement, CellId, MatchId, MatchResult, Seat, SeatResult, TurnNumber};
 use ironfield_server_net::keys::Scope;
 use serde_json::{Value, json};
-use std::path::PathBuf;
 use std::thread::JoinHandle;
 
 struct Game {
@@ -103,28 +102,6 @@ fn outlive_a_sitting(lab: &mut Lab, meanwhile: impl FnOnce(&mut Lab)) {
     restart(lab);
     lab.await_members(1, 3);
     Game::join(&fork).play_out(&api, Some(last));
-}
-
-#[test]
-fn a_suspended_match_goes_on_after_a_restart_from_a_snapshot_that_folders_have_repaired() {
-    outlive_a_sitting(&mut Lab::new(false).with_cell(HASTY), |lab| {
-        let snapshots = |lab: &Lab, host| -> Vec<PathBuf> {
-            let files = disk::files(&lab.path(&format!("data-{host}.archive/replays"))).into_iter();
-            files.filter(|it| it.extension().is_some_and(|it| it == "snapshot")).collect()
-        };
-        let count = snapshots(lab, 1).len();
-        snapshots(lab, 2).iter().for_each(|it| std::fs::remove_file(it).unwrap());
-        snapshots(lab, 3).iter().for_each(|it| std::fs::write(it, "damaged").unwrap());
-        for host in [2, 3] {
-            lab.kill(host);
-            lab.start(host);
-            let is_whole = |it: &PathBuf| it.metadata().is_ok_and(|it| it.len() > 100);
-            until("its copies are back", || {
-                (snapshots(lab, host).into_iter().filter(is_whole).count() == count).then_some(())
-            });
-        }
-        snapshots(lab, 1).iter().for_each(|it| std::fs::remove_file(it).unwrap());
-    });
 }
 
 #[test]
@@ -264,7 +241,7 @@ fn snapshots_and_the_notes_of_forks_expire_with_the_replays() {
     let api = lab.api(1);
     let id = Game::begin(&api, None).id;
     let fork: Created = post(&api, id, "fork", Some("brief"), json!({})).json();
-    let files = || disk::files(&lab.path("data-1.archive/replays")).len();
+    let files = || disk::files(&lab.store.objects().join("replays")).len();
     assert!(files() > 0);
     for id in [id, fork.status.id] {
         post(&api, id, "end", None, json!({})).bytes();
@@ -451,8 +428,7 @@ fn a_fork_that_has_a_note_from_an_earlier_try_is_listed_once_with_its_own_turns(
     let id = api.create_running("live");
     api.status_once(id, |it| it.room.turns > 7);
     let fork: Created = post(&api, id, "fork", Some("slow"), json!({ "turns": 7 })).json();
-    let files =
-        (1..=3).flat_map(|host| disk::files(&lab.path(&format!("data-{host}.archive/replays"))));
+    let files = disk::files(&lab.store.objects().join("replays")).into_iter();
     let notes = files.filter(|it| it.parent().unwrap().ends_with("forks"));
     let copies = notes.inspect(|note| {
         let earlier = note

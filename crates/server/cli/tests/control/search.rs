@@ -1,7 +1,7 @@
 //! Finding matches, live or archived, by player, label and date.
 
 use crate::archive::{HASTY, plan_s3, start_s3};
-use crate::archive_faults::{archive_a_match, folder};
+use crate::archive_faults::archive_a_match;
 use crate::lab::{Lab, text, until};
 use crate::openapi::Api;
 use crate::seaweed::{IN_BUCKET, Seaweed};
@@ -170,12 +170,11 @@ fn a_player_is_found_whose_id_begins_with_a_spacing_accent() {
 }
 
 #[test]
-fn the_matches_in_a_shared_folder_are_found_once_the_hosts_that_wrote_them_have_left() {
-    let flags = format!("{HASTY} --archive shared");
-    let mut lab = Lab::new(false).with_cell(&flags);
+fn matches_are_found_once_the_hosts_that_wrote_them_have_left() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
     let id = lab.api(1).create_running("early");
     for host in 4..=6 {
-        lab.plan(host, "host", &format!("{flags} {}", lab.as_peer(1)));
+        lab.plan(host, "host", &format!("{HASTY} {}", lab.as_peer(1)));
         lab.start(host);
     }
     (1..=6).for_each(|host| lab.await_members(host, 6));
@@ -279,15 +278,6 @@ fn stop_after_a_match(lab: &mut Lab) -> MatchStatus {
 }
 
 #[test]
-fn matches_from_before_the_index_are_found_in_folders_and_damage_to_it_hides_none() {
-    let mut lab = Lab::new(false).with_cell(HASTY);
-    let status = stop_after_a_match(&mut lab);
-    write_old_matches(status, |it| [it, it + 1].map(|it| folder(&lab, it as u32 % 3 + 1)).into());
-    let [a, b, c] = [1, 2, 3].map(|host| folder(&lab, host).join("index"));
-    old_matches_are_found(lab, &[&a, &b, &c]);
-}
-
-#[test]
 fn matches_from_before_the_index_are_found_in_a_bucket_and_damage_to_it_hides_none() {
     let mut lab = Lab::new(false);
     let address = plan_s3(&mut lab);
@@ -303,9 +293,7 @@ fn matches_from_before_the_index_are_found_in_a_bucket_and_damage_to_it_hides_no
 fn a_match_that_was_archived_long_after_its_end_is_found_for_as_long_as_it_is_kept() {
     let mut lab = Lab::new(false).with_cell(&format!("{HASTY} --retention-days=30"));
     let status = stop_after_a_match(&mut lab);
-    write_old_matches(status, |it| {
-        (1..=3).filter(|_| it == 7).map(|host| folder(&lab, host)).collect()
-    });
+    write_old_matches(status, |it| Vec::from_iter((it == 7).then(|| lab.store.objects())));
     (1..=3).for_each(|host| lab.start(host));
     lab.await_members(2, 3);
     // This outlasts the round in which each host learns how long the others keep replays.

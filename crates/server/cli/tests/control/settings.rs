@@ -33,8 +33,9 @@ fn wrong_settings_are_refused_in_words() {
         ("--advertise-udp example.com:443", "--udp"),
         ("--websocket 127.0.0.1:1 --advertise-websocket ws://example.com", "use wss://"),
         ("--tls 127.0.0.1:1 --websocket 127.0.0.1:2 --advertise-clients a:443", "only one of"),
-        ("--archive data/replays", "must not be inside"),
-        ("--archive ftp://somewhere", "only folders and s3://"),
+        ("", "a host needs the setting `archive`"),
+        ("--archive replays", "no longer keep the archive in folders"),
+        ("--archive ftp://somewhere", "begins with s3:// or ironfield://"),
         ("--rooms-per-group 0", "--rooms-per-group"),
         (&format!("--api {taken}"), "cannot listen on --api"),
         ("--config typo.toml", "`rooms_per_grup` is not a setting"),
@@ -46,6 +47,8 @@ fn wrong_settings_are_refused_in_words() {
             &format!("{alone} --keys keys --peer 2@127.0.0.1:1@127.0.0.1:2 {flags}"),
             words,
         );
+        // The release before must still start on a disk whose host was refused for its archive.
+        assert!(!words.contains("archive") || !lab.path("data").exists(), "it has written");
     }
 }
 

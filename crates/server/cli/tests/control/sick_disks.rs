@@ -1,10 +1,9 @@
 //! A disk that hangs, or fails in part, costs only its own host.
 
-use crate::archive::{HASTY, end, follow, replay, result_of};
-use crate::archive_faults::{archive_a_match, folder};
+use crate::archive::{HASTY, end, follow, result_of};
 use crate::lab::{Lab, until};
 use crate::large_replays::recorded;
-use ironfield_protocol::api::{Cluster, Created, Pass};
+use ironfield_protocol::api::{Created, Pass};
 use ironfield_protocol::client::{Action, ClientMessage, Start, VERSION};
 use ironfield_protocol::replay::Codec;
 use ironfield_protocol::{MatchId, NodeId, frame};
@@ -32,37 +31,6 @@ fn play(lab: &Lab) -> (MatchId, u32, u32) {
     let id = lab.api(1).create_running("live");
     let leader = lab.api(1).status_once(id, |status| status.leader.is_some()).leader.unwrap().0;
     (id, leader, leader % 3 + 1)
-}
-
-#[test]
-fn a_hung_archive_folder_is_reported_and_stops_neither_results_nor_its_hosts_exit() {
-    let mut lab = cell("");
-    let (id, sick, other) = play(&lab);
-    sicken(&lab, "sync", &format!("data-{sick}.archive"), HANGS);
-    end(&lab.api(other), id);
-    lab.await_problem(other, &format!("Host {sick} cannot"));
-    for id in [id, archive_a_match(&lab, "later")] {
-        follow(&lab.api(other), &mut String::new(), result_of(id));
-    }
-    lab.signal(sick, libc::SIGTERM);
-    until("it has stopped", || lab.server(sick).process.as_mut()?.0.try_wait().unwrap());
-}
-
-#[test]
-fn a_host_starts_with_a_broken_archive_folder_and_uses_it_once_it_is_mended() {
-    let mut lab = Lab::new(false).with_cell(HASTY);
-    let id = archive_a_match(&lab, "kept");
-    lab.kill(3);
-    fs::remove_dir_all(folder(&lab, 3)).unwrap();
-    fs::write(folder(&lab, 3), b"not a folder").unwrap();
-    lab.start(3);
-    until("it is ready", || {
-        lab.api(3).unchecked("GET /readyz", None, vec![]).filter(|it| it.status == 200)
-    });
-    lab.await_problem(1, "Host 3 cannot check");
-    replay(&lab.api(3), id);
-    fs::remove_file(folder(&lab, 3)).unwrap();
-    lab.await_members(1, 3);
 }
 
 #[test]
@@ -163,30 +131,4 @@ fn a_host_that_can_write_its_log_but_no_segment_is_replaced() {
     lab.await_members(1, 4);
     sicken(&lab, "sync", &format!("data-{sick}/segments"), libc::EIO);
     lab.api(leader).status_once(id, |status| !status.replicas.contains(&NodeId(sick)));
-}
-
-#[test]
-fn repair_takes_none_of_the_room_that_a_host_keeps_for_its_matches() {
-    let mut lab = Lab::new(false).with_cell(HASTY);
-    archive_a_match(&lab, "kept");
-    lab.await_members(1, 3);
-    lab.kill(3);
-    fs::remove_dir_all(folder(&lab, 3)).unwrap();
-    // A reserve that no disk has.
-    lab.server(3).arguments.push("--disk-reserve-mib=4000000000".into());
-    lab.start(3);
-    until("health says why copies are short", || {
-        assert!(!folder(&lab, 3).join("replays").exists(), "repair took the reserve");
-        let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
-        cell.problems.iter().any(|it| it.contains("no room")).then_some(())
-    });
-}
-
-#[test]
-fn health_names_a_full_archive_folder_though_no_copy_is_short() {
-    let mut lab = Lab::new(false).with_cell(HASTY);
-    lab.kill(3);
-    lab.server(3).arguments.push("--disk-reserve-mib=4000000000".into());
-    lab.start(3);
-    lab.await_problem(1, "free for its archive folder. Make room");
 }

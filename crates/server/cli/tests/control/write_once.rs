@@ -1,10 +1,12 @@
 //! What is archived stays as it is, and what cannot be read is never taken for gone.
 
 use crate::archive::{HASTY, end, follow, plan_s3, replay, result_of, start_s3};
-use crate::archive_faults::{archive_a_match, folder, objects};
+use crate::archive_faults::{archive_a_match, objects};
 use crate::lab::{Lab, until};
 use crate::openapi::Api;
-use ironfield_protocol::api::{Cluster, FeedEvent, FeedPage, MatchPage, Phase, ProblemCode};
+use ironfield_protocol::api::{
+    Cluster, FeedEvent, FeedPage, MatchPage, MatchStatus, Phase, ProblemCode,
+};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
 use ironfield_protocol::{CutOffReason, MatchId};
 use std::collections::BTreeSet;
@@ -12,8 +14,7 @@ use std::fs;
 
 #[test]
 fn an_accepted_loss_revives_no_archived_match_even_while_the_archive_cannot_be_read() {
-    let flags = format!("{HASTY} --archive shared");
-    let mut lab = Lab::new(false).with_cell(&flags);
+    let mut lab = Lab::new(false).with_cell(HASTY);
     let [id, live] = ["archived", "live"].map(|label| lab.api(1).create_running(label));
     // Host 3 is left with a log in which both matches are live.
     lab.await_members(3, 3);
@@ -23,7 +24,7 @@ fn an_accepted_loss_revives_no_archived_match_even_while_the_archive_cannot_be_r
     let whole = replay(&lab.api(1), id);
     [1, 2].into_iter().for_each(|host| lab.kill(host));
 
-    lab.plan(4, "host", &format!("{flags} {}", lab.as_peer(3)));
+    lab.plan(4, "host", &format!("{HASTY} {}", lab.as_peer(3)));
     for host in [3, 4] {
         lab.start(host);
         until("it answers", || lab.api(host).try_get::<Cluster>("/v1/cluster"));
@@ -75,8 +76,11 @@ fn a_result_that_returns_with_its_lost_hosts_outranks_the_cut_off_and_is_the_onl
     lab.api(1).status_once(id, |status| status.room.turns > 20);
     lab.await_members(3, 3);
     lab.kill(3);
+    // The result has yet to reach the store.
+    [1, 2].into_iter().for_each(|host| lab.switch(host, "archive_down on"));
     end(&lab.api(1), id);
-    let archived = lab.api(1).status_once(id, |status| status.replicas.is_empty());
+    let ended = lab.api(1).status_once(id, |status| status.room.phase == Phase::Ended);
+    let archived = MatchStatus { leader: None, replicas: Vec::new(), ..ended };
     let whole = replay(&lab.api(1), id);
     [1, 2].into_iter().for_each(|host| lab.kill(host));
 
@@ -141,23 +145,8 @@ fn a_garbled_read_from_a_bucket_is_neither_a_skipped_result_nor_a_missing_replay
 }
 
 #[test]
-fn a_result_whose_last_copy_is_on_a_silent_host_is_waited_for() {
-    let lab = Lab::new(false).with_cell(HASTY);
-    // With more matches than hosts, some stream has a second batch, which names the first.
-    let ids = ["a", "b", "c", "d"].map(|label| archive_a_match(&lab, label));
-    lab.await_members(1, 3);
-    the_cursor_skips_nothing(&lab, &ids, |is_silent| {
-        lab.switch(3, if is_silent { "archive_down on" } else { "archive_down off" });
-        for folder in [1, 2].map(|host| folder(&lab, host)).iter().filter(|_| is_silent) {
-            let firsts = objects(folder).into_keys().filter(|path| path.ends_with("0/0.json"));
-            firsts.for_each(|path| fs::remove_file(folder.join(path)).unwrap());
-        }
-    });
-}
-
-#[test]
 fn a_seal_denies_no_match_that_the_remaining_disk_has_missed_and_hides_no_result() {
-    let mut lab = Lab::new(false).with_cell(&format!("{HASTY} --archive shared"));
+    let mut lab = Lab::new(false).with_cell(HASTY);
     let known = Vec::from_iter((0..6).map(|n| lab.api(1).create_running(&format!("known {n}"))));
     lab.await_members(3, 3);
     lab.kill(3);

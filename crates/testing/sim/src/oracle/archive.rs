@@ -1,10 +1,10 @@
 //! Checks that no match is released before the archive has it safely: P18 (nothing saved is lost).
 //!
-//! It goes by the writes that reached a folder or the bucket, and not by what a host believes.
+//! It goes by the writes that reached the store, and not by what a host believes.
 
 use super::Oracle;
 use bytes::Bytes;
-use ironfield_core_archive::{Batch, Content, Head, Name, Storage};
+use ironfield_core_archive::{Batch, Content, Head, Name};
 use ironfield_core_host::Host;
 use ironfield_protocol::api::FeedEvent;
 use ironfield_protocol::{MatchId, MatchResult, TurnNumber};
@@ -21,48 +21,30 @@ enum Part {
 /// A match as it has ended, or with the number of turns at which it was cut off.
 type Version = (MatchId, Option<TurnNumber>);
 
-/// The machines that have written each part of each match, and the batches that are taken.
+/// The parts of each match that have been stored, and the batches that are taken.
 #[derive(Default)]
 pub struct Archived {
-    holders: BTreeMap<(Version, Part), BTreeSet<usize>>,
+    stored: BTreeSet<(Version, Part)>,
     batches: BTreeMap<Name, Bytes>,
     /// The matches that are in a batch of which a host besides its writer has heard.
     heard_of: BTreeSet<MatchId>,
     results: BTreeMap<MatchId, Option<MatchResult>>,
     without_replay: BTreeSet<MatchId>,
-    pub snapshots: BTreeMap<Name, Snapshot>,
-}
-
-/// A snapshot's packed bytes, the machines that have written them, and where.
-#[derive(Clone)]
-pub struct Snapshot(Bytes, BTreeSet<usize>, Storage);
-
-fn are_enough(machines: usize, storage: Storage) -> bool {
-    machines >= if storage == Storage::Bucket { 1 } else { 2 }
+    pub snapshots: BTreeMap<Name, Bytes>,
 }
 
 impl Archived {
-    fn is_safe(&self, version: Version, part: Part, storage: Storage) -> bool {
-        are_enough(self.holders.get(&(version, part)).map_or(0, BTreeSet::len), storage)
-    }
-
     pub fn agreement(&self, id: MatchId) -> Option<ironfield_protocol::Agreement> {
         self.results.get(&id)?.as_ref()?.agreement
     }
 
     pub fn is_snapshot_safe(&self, name: Name) -> bool {
-        self.snapshots.get(&name).is_some_and(|it| are_enough(it.1.len(), it.2))
+        self.snapshots.contains_key(&name)
     }
 }
 
 impl Oracle {
-    pub fn on_archive_write(
-        &mut self,
-        machine: usize,
-        name: Name,
-        content: &Content<Bytes>,
-        storage: Storage,
-    ) {
+    pub fn on_archive_write(&mut self, name: Name, content: &Content<Bytes>) {
         let (Content::File(bytes) | Content::Json(bytes)) = content;
         let (part, versions) = match name {
             Name::Replay(id) | Name::Prefix(_, id, _) => {
@@ -72,8 +54,7 @@ impl Oracle {
                 (Part::Status, vec![(id, name.turns_kept())])
             }
             Name::Snapshot(..) => {
-                let first = Snapshot(bytes.clone(), BTreeSet::new(), storage);
-                self.archived.snapshots.entry(name).or_insert(first).1.insert(machine);
+                self.archived.snapshots.entry(name).or_insert(bytes.clone());
                 return;
             }
             Name::Attachment(..) => return,
@@ -83,13 +64,13 @@ impl Oracle {
             }
         };
         for version @ (id, kept) in versions {
-            self.archived.holders.entry((version, part)).or_default().insert(machine);
+            self.archived.stored.insert((version, part));
             let Some(room) = self.room_of(id) else { continue };
             let has_replay = !self.archived.without_replay.contains(&id);
             if part == Part::Replay && has_replay {
                 self.on_replay(room, bytes, kept);
             }
-            let is_safe = |part| self.archived.is_safe(version, part, storage);
+            let is_safe = |part| self.archived.stored.contains(&(version, part));
             let is_fetchable = is_safe(Part::Replay) && is_safe(Part::Status);
             if is_fetchable && is_safe(Part::Event) {
                 let model = &mut self.models[room];
@@ -142,7 +123,7 @@ impl Oracle {
         }
     }
 
-    /// A bucket's readers list only the streams that some host knows to have moved.
+    /// Only a host that has heard of a stream's last batch would miss it.
     pub fn check_is_heard_of(&mut self, id: MatchId) {
         let is_heard_of = self.archived.heard_of.contains(&id);
         self.expect("feed", is_heard_of, || format!("only its writer knows of {id}'s result"));
@@ -155,7 +136,7 @@ impl Oracle {
         if let Some(room) =
             self.room_of(id).filter(|&room| is_safe && !self.models[room].is_stored())
         {
-            self.fail("P18", format!("match {room} was called safe with too few copies"));
+            self.fail("P18", format!("match {room} was called safe before it was stored"));
         }
     }
 
@@ -173,7 +154,7 @@ impl Oracle {
 
     pub fn read_snapshot(&mut self, id: MatchId, turn: TurnNumber) -> Option<Bytes> {
         self.tally.add("snapshots read from the archive", 1);
-        self.archived.snapshots.get(&Name::of_snapshot(id, turn)).map(|it| it.0.clone())
+        self.archived.snapshots.get(&Name::of_snapshot(id, turn)).cloned()
     }
 
     pub fn is_archived(&self, id: MatchId) -> bool {

@@ -91,14 +91,7 @@ impl Rpc for GetReport {
         };
         let core = node.host.as_ref().map(|host| host.core.stats()).unwrap_or_default();
         let (edge, usage) = (node.edge.stats(), telemetry::Usage::now());
-        let archive_problem = node.host.as_ref().and_then(|host| {
-            let with_given_up = || {
-                let lost = overview.as_ref()?.hosts.iter().filter(|it| it.lost).map(|it| it.id);
-                host.archive.problem_with_given_up(&Vec::from_iter(lost))
-            };
-            let with_room = || host.archive.problem_with_room(node);
-            host.archive.problem(node).or_else(with_given_up).or_else(with_room)
-        });
+        let archive_problem = node.host.as_ref().and_then(|host| host.archive.problem());
         let status = NodeStatus {
             info: node.info.clone(),
             state,

@@ -53,7 +53,7 @@ impl Node {
                 let id = status.id;
                 let store = async {
                     let timeline = self.attach_timeline(id).await?;
-                    archive.add_match_with(self, *status, replay, timeline).await
+                    archive.add_match(*status, replay, timeline).await
                 };
                 match store.await {
                     Ok(()) => receipt.stored(),
@@ -80,18 +80,14 @@ impl Node {
                 }
             },
             ArchiveJob::Witness(mut job) => {
-                let held = match archive.store().is_folder() {
-                    true => Some(job.to_store.take().unwrap_or_default()),
-                    false => archive.store().witness(job.founding, job.to_store.take()).await,
-                };
-                job.held = held.map(|bytes| StoredRecord { mark: 1, bytes });
+                let store = archive.store();
+                let held = store.witness(job.founding, job.to_store.take()).await;
+                job.held =
+                    store.mark_number().zip(held).map(|(mark, bytes)| StoredRecord { mark, bytes });
             }
             ArchiveJob::Ask(mut question) => {
                 let id = question.room;
-                match archive
-                    .complete_match(self, id, &self.lost_hosts().await.unwrap_or_default())
-                    .await
-                {
+                match archive.complete_match(id).await {
                     Ok(true) => question.answer = InArchive::Yes,
                     Ok(false) => question.answer = InArchive::No,
                     Err(error) => {
@@ -114,7 +110,7 @@ impl Node {
             return Ok(packed);
         }
         let name = Name::of_snapshot(id, header.claim.turn);
-        let file = archive.find(self, name).await.found().context("no sound copy was found")?;
+        let file = archive.find(self, name).await?.found().context("it is missing or damaged")?;
         Ok(SnapshotFile::read(name, file).await?.packed)
     }
 

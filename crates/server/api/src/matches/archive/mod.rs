@@ -10,8 +10,8 @@ use crate::rpc::FAILOVER_TIMEOUT;
 use crate::rpc::leader::AtLeader;
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Refusal, SaveCall};
+use ironfield_protocol::MatchId;
 use ironfield_protocol::api::{MatchStatus, ProblemCode};
-use ironfield_protocol::{MatchId, NodeInfo};
 use ironfield_server_archive::{Blob, Lookup, Part};
 use std::time::Instant;
 
@@ -22,19 +22,18 @@ pub fn failed(error: impl Into<anyhow::Error>) -> Error {
 
 impl Node {
     /// Finds a match's replay or status in the archive, or fails with `otherwise`. "Not found" is final for a
-    /// caller, so it is said only if every host that might have the object has looked, and
-    /// none has found a damaged copy.
+    /// caller, so it is said only if the store has just said so.
     pub(crate) async fn find_archived(
         &self,
         id: MatchId,
         part: Part,
         otherwise: Error,
     ) -> Result<Blob> {
-        match self.host()?.archive.find_match(self, id, part).await {
+        match self.host()?.archive.find_match(self, id, part).await.unwrap_or_default() {
             Lookup::Found(blob) => Ok(blob),
             Lookup::Unreadable if otherwise.code() == ProblemCode::NotFound => {
                 Err(Error::unavailable(
-                    "no such match is live, and part of the archive is out of reach or damaged",
+                    "no such match is live, and the archive is out of reach or damaged",
                 ))
             }
             Lookup::Absent | Lookup::Unreadable => Err(otherwise),
@@ -42,8 +41,7 @@ impl Node {
     }
 
     /// A match's status, or `None` if no replica and no part of the archive has it. Not every such match gets a
-    /// 404: after a hold or a seal, its group cannot tell one that has expired from one that was lost, and
-    /// a dead host's folder cannot be read.
+    /// 404: after a hold or a seal, its group cannot tell one that has expired from one that was lost.
     pub(crate) async fn status_unless_gone(&self, id: MatchId) -> Result<Option<MatchStatus>> {
         use Refusal::{Archived, MayBeLost, NoSuchMatch, Sealed};
         let (cell, began) = (self.cell_to_read(id), Instant::now());
@@ -83,14 +81,6 @@ impl Node {
             Ok(_) | Err(Held) => Ok(true),
             Err(NoSuchMatch | Archived | Sealed | MayBeLost) => Ok(false),
             Err(other) => Err(other.into()),
-        }
-    }
-
-    /// The hosts that between them see all of the cell's archive.
-    pub(crate) fn archive_keepers(&self) -> Vec<NodeInfo> {
-        match self.host().is_ok_and(|host| host.archive.store().is_folder()) {
-            true => self.own_hosts(),
-            false => vec![self.info.clone()],
         }
     }
 }

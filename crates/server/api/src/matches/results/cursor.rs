@@ -57,8 +57,7 @@ pub struct Place {
 }
 
 impl Place {
-    /// If it is too long, it first drops the streams that are not `listed`, since they may be made up. One
-    /// that a silent host has is then read again.
+    /// If it is too long, it first drops the streams that are not `listed`, since they may be made up.
     pub async fn into_text(
         mut self,
         node: &Node,
@@ -73,7 +72,7 @@ impl Place {
             return Ok(text);
         }
         let bookmark =
-            node.host()?.archive.save_bookmark(node, key, self.positions).await.map_err(failed)?;
+            node.host()?.archive.save_bookmark(key, self.positions).await.map_err(failed)?;
         Ok(Cursor { bookmark: Some(bookmark), changes: Positions::new() }.text())
     }
 

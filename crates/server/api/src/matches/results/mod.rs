@@ -11,5 +11,5 @@ mod cursor;
 mod read;
 mod request;
 
-pub use read::{ListBatches, ReadResults, Survey};
+pub use read::ReadResults;
 pub use request::FeedQuery;

@@ -16,9 +16,6 @@ const WAIT_S_MAX: f64 = 60.0;
 /// One call to a host waits no longer than this, which leaves it the time to read a page.
 const CALL_WAIT_MAX: Duration = Duration::from_secs(30);
 
-/// A cell that has yet to be upgraded does not wait, and is asked this often.
-const POLL_EVERY: Duration = Duration::from_secs(2);
-
 /// How a page with no events begins.
 const EMPTY: &[u8] = br#"{"events":[]"#;
 
@@ -50,8 +47,7 @@ impl Node {
         let _slot = if query.wait > 0.0 { self.limits.take(Resource::Wait).await? } else { None };
         let (cell, search) = (query.cell.unwrap_or(self.info.cell), Text::new(&query.search));
         loop {
-            let asked = Instant::now();
-            let wait = CALL_WAIT_MAX.min(until - asked);
+            let wait = CALL_WAIT_MAX.min(until - Instant::now());
             let view = self.membership.view();
             let request = ReadResults::from_cursor(
                 cell,
@@ -72,9 +68,6 @@ impl Node {
                 return Ok(serde_json::to_vec(&page).expect("events serialise").into());
             }
             query.cursor = page.cursor;
-            if has_caught_up {
-                tokio::time::sleep_until(until.min(asked + POLL_EVERY)).await;
-            }
         }
     }
 }

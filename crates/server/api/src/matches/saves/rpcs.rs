@@ -2,7 +2,6 @@
 
 use crate::matches::archive::failed;
 use crate::matches::replays::assemble;
-use crate::matches::results::Survey;
 use crate::rpc::Rpc;
 use crate::rpc::leader::unexpected;
 use crate::rpc::transfer::Transfer;
@@ -12,7 +11,6 @@ use ironfield_protocol::api::{ProblemCode, Relative};
 use ironfield_protocol::{MatchId, NodeId, TurnNumber};
 use ironfield_server_archive::{Blob, Lookup, Name, SnapshotFile};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
 
 /// Only a node of format 3 asks this, before it saves or forks a match. Every cell that this build runs can do both.
 #[derive(Clone, Serialize, Deserialize)]
@@ -60,9 +58,10 @@ impl Transfer for GetSnapshot {
     const NAME: &str = "get-snapshot";
 
     async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
-        match node.host()?.archive.find_safe(node, Name::of_snapshot(self.0, self.1)).await {
+        let found = node.host()?.archive.find(node, Name::of_snapshot(self.0, self.1)).await;
+        match found.unwrap_or_default() {
             Lookup::Unreadable => Err(Error::unavailable(format_args!(
-                "the snapshot of turn {} is damaged, or in a part of the archive that is out of reach",
+                "the snapshot of turn {} is damaged, or the archive is out of reach",
                 self.1
             ))),
             lookup => Ok(lookup.found()),
@@ -112,34 +111,6 @@ impl Rpc for ListForks {
     type Response = Vec<Relative>;
 
     async fn handle(self, node: &Node) -> Result<Vec<Relative>> {
-        // A fork's note is kept as a batch of the feed is, so the same hosts must be heard.
-        let mut survey = Survey::take(node, vec![], &Default::default()).await;
-        let (mut keepers, mut forks) = (node.archive_keepers(), BTreeSet::new());
-        keepers.retain(|host| !survey.silent.contains(&host.id));
-        let answers = node.call_each(&keepers, &OwnForks(self.0)).await;
-        let is_any_heard = answers.iter().any(Result::is_ok);
-        for (host, answer) in keepers.iter().zip(answers) {
-            match answer {
-                Ok(own) => forks.extend(own),
-                Err(_) => survey.silent.push(host.id),
-            }
-        }
-        if !is_any_heard || survey.ensure_is_whole(node).await.is_err() {
-            return Err(Error::unavailable("part of the archive is out of reach"));
-        }
-        Ok(forks.into_iter().collect())
-    }
-}
-
-/// Asks a host for those that its own store has.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct OwnForks(MatchId);
-
-impl Rpc for OwnForks {
-    const NAME: &str = "archive-forks";
-    type Response = Vec<Relative>;
-
-    async fn handle(self, node: &Node) -> Result<Vec<Relative>> {
-        node.host()?.archive.store().forks(self.0).await.map_err(failed)
+        node.host()?.archive.forks(node, self.0).await.map_err(failed)
     }
 }

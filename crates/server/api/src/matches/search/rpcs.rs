@@ -1,7 +1,6 @@
 //! What a search asks of a cell, and of each of its hosts.
 
 use crate::matches::archived_status;
-use crate::matches::results::Survey;
 use crate::rpc::Rpc;
 use crate::rpc::leader::{AtCore, unexpected};
 use crate::rpc::resource::Resource;
@@ -10,10 +9,10 @@ use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_core_host::{Call, Listing, Reply};
 use ironfield_core_search::{Filter, Findings};
-use ironfield_protocol::api::{MatchStatus, ProblemCode};
+use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::{CellId, MatchId, NodeId, NodeInfo};
-use ironfield_server_archive::{self as archive, Lookup, indexers};
+use ironfield_server_archive::indexers;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -51,10 +50,7 @@ impl Rpc for SearchCell {
         // In this order, a match that goes to the archive meanwhile is not missed.
         let (mut part, heard) = self.on_replicas(node).await;
         if self.0.filter.is_over != Some(false) {
-            let archived = match node.host()?.archive.store().is_folder() {
-                true => self.in_folders(node, &heard, part.is_whole).await,
-                false => self.in_bucket(node, &heard).await,
-            };
+            let archived = self.in_store(node, &heard).await;
             part.found.merge(archived.found, self.0.limit);
             part.is_whole &= archived.is_whole;
         }
@@ -96,23 +92,7 @@ impl SearchCell {
         (Part { found, is_whole }, heard)
     }
 
-    async fn in_folders(&self, node: &Node, hosts: &[NodeInfo], may_be_whole: bool) -> Part {
-        let Ok(before) = node.host().map(|it| it.archive.roster()) else { return Part::default() };
-        let mut lacking = Vec::from_iter(node.own_hosts().iter().map(|it| it.id));
-        let mut found = Findings::default();
-        for (host, answer) in
-            hosts.iter().zip(node.call_each(hosts, &SearchStore(self.0.clone())).await)
-        {
-            let part = answer.unwrap_or_default();
-            found.merge(part.found, self.0.limit);
-            lacking.retain(|&it| it != host.id || !part.is_whole);
-        }
-        // A status is kept as a batch of the feed is, so the same hosts can be spared.
-        let can_be_spared = Survey::can_spare(node, &lacking, before);
-        Part { found, is_whole: may_be_whole && (lacking.is_empty() || can_be_spared.await) }
-    }
-
-    async fn in_bucket(&self, node: &Node, hosts: &[NodeInfo]) -> Part {
+    async fn in_store(&self, node: &Node, hosts: &[NodeInfo]) -> Part {
         let request = SearchStore(self.0.clone());
         for id in indexers(node) {
             if let Some(host) = hosts.iter().find(|it| it.id == id)
@@ -157,7 +137,7 @@ impl Rpc for SearchReplicas {
     }
 }
 
-/// Has a host search its folder, or the bucket.
+/// Has a host search the store.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SearchStore(Search);
 
@@ -183,15 +163,6 @@ impl Rpc for ArchivedStatus {
 
     async fn handle(self, node: &Node) -> Result<MatchStatus> {
         let _slot = node.host()?.archive.small_reads.acquire().await;
-        let expired = || Error::not_found("the archive no longer has it");
-        let archive = &node.host()?.archive;
-        match archived_status(node, self.0, expired()).await {
-            // An index lists a match for a while after it has expired, which must not make a search wait for a dead host.
-            Err(error) if error.code() != ProblemCode::NotFound && archive.store().is_folder() => {
-                let found = archive.find_safe_match(node, self.0, archive::Part::Status).await;
-                Err(if matches!(found, Lookup::Absent) { expired() } else { error })
-            }
-            answer => answer,
-        }
+        archived_status(node, self.0, Error::not_found("the archive no longer has it")).await
     }
 }

@@ -1,6 +1,6 @@
 //! Cells that are older than their retention. Days pass at once for every process, and the hosts' own sweeps run.
 
-use super::{archive_a_match, folder};
+use super::archive_a_match;
 use crate::archive::{HASTY, follow, plan_s3, result_of, start_s3};
 use crate::feed_gaps::catch_up;
 use crate::lab::{Lab, root, until};
@@ -8,7 +8,7 @@ use crate::openapi::{Answer, Api};
 use crate::player::play;
 use crate::saves::post;
 use crate::search::labels;
-use ironfield_loadtest::cluster::disk;
+use ironfield_loadtest::cluster::{ChildGuard, disk};
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::{Created, DivergenceReport, Forks, MatchStatus};
 use ironfield_server_net::keys::Scope;
@@ -17,10 +17,14 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-/// The servers that are started from now on live by [`begin_day`].
-fn fast_forward(lab: &mut Lab) {
+/// A cell and a store that live by [`begin_day`].
+fn ageing_cell(flags: &str) -> (Lab, ChildGuard) {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
     fs::write(lab.path("seconds-ahead"), 0_i64.to_ne_bytes()).unwrap();
     lab.preload("fast_forward");
+    let s3 = start_s3(&lab, address);
+    (lab.with_cell(&format!("{HASTY} --archive s3://bucket {flags}")), s3)
 }
 
 fn begin_day(lab: &Lab, day: i64) {
@@ -102,10 +106,8 @@ fn routes(id: MatchId, side: &str) -> Vec<String> {
 
 #[test]
 fn a_cell_that_has_outlived_every_retention_answers_as_before_beside_a_dead_host() {
-    let mut lab = Lab::new(false);
-    fast_forward(&mut lab);
-    let mut lab = lab.with_cell(&format!("{HASTY} --retention-days=30"));
-    let (api, folders) = (lab.api(1), [1, 2, 3].map(|host| folder(&lab, host)));
+    let (mut lab, _s3) = ageing_cell("--retention-days=30");
+    let (api, store) = (lab.api(1), lab.path("s3/bucket"));
     let [expired, _] = archive_an_eventful_match(&api, "expired");
     begin_day(&lab, 16);
     let [kept, fork] = archive_an_eventful_match(&api, "kept");
@@ -116,8 +118,7 @@ fn a_cell_that_has_outlived_every_retention_answers_as_before_beside_a_dead_host
     // A host sweeps at least once in each of these days.
     let mut days = 32..39;
     let is_swept = || {
-        let has_old_batch = |it: &PathBuf| mentions(&it.join("feed"), &kept.to_string());
-        folders.iter().all(|it| files_of(it, expired).is_empty() && !has_old_batch(it))
+        files_of(&store, expired).is_empty() && !mentions(&store.join("feed"), &kept.to_string())
     };
     while !is_swept() {
         let day = days.next().expect("something outlasts its retention");
@@ -161,29 +162,20 @@ fn a_matchs_snapshots_and_forks_are_kept_for_as_long_as_it_is() {
     let id = created.status.id;
     save(&api, id);
     post(&api, id, "fork", Some("early"), json!({})).bytes();
-    // Each host has finished a sweep by the time that its next one deletes a stray file.
-    for _ in 0..2 {
-        let strays = [1, 2, 3].map(|host| folder(&lab, host).join("replays/0/stray"));
-        for stray in &strays {
-            fs::create_dir_all(stray.parent().unwrap()).unwrap();
-            fs::write(stray, "").unwrap();
-        }
-        until("all have swept", || strays.iter().all(|it| !it.exists()).then_some(()));
+    // Some host has finished a sweep by the time that the fourth of these has been deleted.
+    for _ in 0..4 {
+        let stray = lab.store.objects().join("replays/0/stray");
+        fs::write(&stray, "").unwrap();
+        until("a host has swept", || (!stray.exists()).then_some(()));
     }
     assert_eq!(answer(&api, &format!("GET /v1/matches/{id}/forks")).json::<Forks>().forks.len(), 1);
-    let copies = files_of(&folder(&lab, 1), id);
-    assert!(copies.iter().any(|it| it.extension().unwrap() == "snapshot"));
-    copies.iter().for_each(|copy| fs::remove_file(copy).unwrap());
-    until("repair has replaced them", || copies.iter().all(|it| it.exists()).then_some(()));
+    let files = files_of(&lab.store.objects(), id);
+    assert!(files.iter().any(|it| it.extension().unwrap() == "snapshot"));
 }
 
 #[test]
 fn an_old_file_of_a_buckets_index_hides_no_match_and_keeps_no_player_of_one_that_is_gone() {
-    let mut lab = Lab::new(false);
-    let address = plan_s3(&mut lab);
-    fast_forward(&mut lab);
-    let _s3 = start_s3(&lab, address);
-    let mut lab = lab.with_cell(&format!("{HASTY} --admit-all --archive s3://bucket"));
+    let (mut lab, _s3) = ageing_cell("--admit-all");
     let (api, index) = (lab.api(1), lab.path("s3/bucket/index"));
     // These fill one file, and begin the next.
     let ids = Vec::from_iter((0..36).map(|number| {
@@ -207,7 +199,7 @@ fn an_old_file_of_a_buckets_index_hides_no_match_and_keeps_no_player_of_one_that
 
     // Two hosts that keep the index at once leave a file that the manifest does not list.
     fs::write(index.join("0/1"), "of-1-0").unwrap();
-    // A lifecycle rule deletes all matches but one.
+    // An operator deletes all matches but one.
     let gone = ids[1..].iter().flat_map(|&id| files_of(&lab.path("s3/bucket/replays"), id));
     gone.for_each(|path| fs::remove_file(path).unwrap());
     begin_day(&lab, 23);
@@ -219,9 +211,7 @@ fn an_old_file_of_a_buckets_index_hides_no_match_and_keeps_no_player_of_one_that
 
 #[test]
 fn a_read_only_key_gets_the_replay_of_an_expired_matchs_fork_beside_a_dead_host() {
-    let mut lab = Lab::new(false);
-    fast_forward(&mut lab);
-    let mut lab = lab.with_cell(&format!("{HASTY} --retention-days=30"));
+    let (mut lab, _s3) = ageing_cell("--retention-days=30");
     let (api, reader) = (lab.api(1), crate::scopes::client(&lab, Scope::ReadOnly));
     let archive = |id| {
         post(&api, id, "end", None, json!({})).bytes();
@@ -242,23 +232,4 @@ fn a_read_only_key_gets_the_replay_of_an_expired_matchs_fork_beside_a_dead_host(
     lab.kill(3);
     let line = format!("GET /v1/matches/{fork}/replay");
     assert_eq!(answer(&api, &line).bytes(), answer(&reader, &line).bytes());
-}
-
-/// A known issue. A rule goes by the date of each object, and no object is written twice.
-#[test]
-#[should_panic(expected = "its fork is not listed")]
-fn a_lifecycle_rule_leaves_a_match_its_forks_for_as_long_as_it_is_served() {
-    let mut lab = Lab::new(false);
-    let address = plan_s3(&mut lab);
-    let _s3 = start_s3(&lab, address);
-    let lab = lab.with_cell(&format!("{HASTY} --archive s3://bucket"));
-    let api = lab.api(1);
-    let id = api.create_running("parent");
-    post(&api, id, "fork", Some("fork"), json!({})).bytes();
-    let older = files_of(&lab.path("s3/bucket/replays"), id);
-    post(&api, id, "end", None, json!({})).bytes();
-    api.status_once(id, |status| status.replicas.is_empty());
-    older.iter().for_each(|path| fs::remove_file(path).unwrap());
-    let Forks { forks, .. } = answer(&api, &format!("GET /v1/matches/{id}/forks")).json();
-    assert!(!forks.is_empty(), "its fork is not listed");
 }

@@ -16,8 +16,7 @@ use std::net::SocketAddr;
 
 /// Starts the hosts `10 * cell + 1` to `10 * cell + 3`.
 fn start_cell(lab: &mut Lab, cell: u32, etcd: SocketAddr, flags: &str) {
-    let flags =
-        format!("--etcd=http://{etcd} --cell {cell} --archive archive --linger-s 0.2 {flags}");
+    let flags = format!("--etcd=http://{etcd} --cell {cell} --linger-s 0.2 {flags}");
     for id in 10 * cell + 1..=10 * cell + 3 {
         lab.plan(id, "host", &flags);
         lab.start(id);

@@ -2,8 +2,6 @@
 
 use super::referee::Referee;
 use crate::archive::{HASTY, end, follow, plan_s3, replay, result_of, start_s3};
-use crate::archive_faults::folder;
-use crate::archive_place::restart;
 use crate::lab::{Lab, text, until};
 use crate::openapi::Api;
 use ironfield_client::{Client, Options, Request};
@@ -39,11 +37,13 @@ fn play(pass: &Pass) -> JoinHandle<Vec<Vec<u8>>> {
     })
 }
 
-/// Restarts every host, after `meanwhile` has been given the name of each of their folders.
+/// Restarts every host and the store, after `meanwhile` has been given the name of each of their disks.
 fn restart_all(lab: &mut Lab, meanwhile: impl Fn(&Lab, &str)) {
     (1..=3).for_each(|host| lab.kill(host));
-    let folders = (1..=3).flat_map(|host| [format!("data-{host}"), format!("data-{host}.archive")]);
-    folders.filter(|name| lab.path(name).exists()).for_each(|name| meanwhile(lab, &name));
+    lab.store.kill();
+    let disks = ["data-1", "data-2", "data-3", "store"].into_iter();
+    disks.filter(|name| lab.path(name).exists()).for_each(|name| meanwhile(lab, name));
+    lab.store.restart().unwrap();
     (1..=3).for_each(|host| lab.start(host));
 }
 
@@ -142,8 +142,8 @@ fn a_cut_off_is_told_archived_and_resumed(mut lab: Lab, archive: &str) {
 const LINGERING: &str = "--linger-s 0.3 --compact-every-s 0.5";
 
 #[test]
-fn a_cut_off_is_told_archived_in_folders_and_resumed() {
-    a_cut_off_is_told_archived_and_resumed(Lab::new(false).with_cell(LINGERING), "data-1.archive");
+fn a_cut_off_is_told_archived_in_the_store_and_resumed() {
+    a_cut_off_is_told_archived_and_resumed(Lab::new(false).with_cell(LINGERING), "store/archive");
 }
 
 #[test]
@@ -156,42 +156,27 @@ fn a_cut_off_is_told_archived_in_a_bucket_and_resumed() {
 }
 
 #[test]
-fn a_cut_off_is_read_back_after_a_move_and_expires_like_a_replay() {
-    let mut lab = Lab::new(false);
-    let address = plan_s3(&mut lab);
-    let _s3 = start_s3(&lab, address);
-    let mut lab = lab.with_cell(LINGERING);
+fn a_cut_off_expires_like_a_replay() {
+    let mut lab = Lab::new(false).with_cell(LINGERING);
     let (created, _players) = play_past_a_backup(&mut lab);
     restore(&mut lab);
     let (api, id) = (lab.api(1), created.status.id);
-    let turns = api.status_once(id, |it| it.replicas.is_empty()).room.turns;
-    let (kept, bucket) = (replay(&api, id), lab.path("s3/bucket/new"));
-    lab.await_members(1, 3);
-
-    (1..=3).for_each(|host| restart(&mut lab, host, Some("s3://bucket/new")));
-    for section in ["replays", "feed"] {
-        disk::copy(&folder(&lab, 1).join(section), &bucket.join(section)).unwrap();
-    }
-    let file = format!("replays/0/{}/cut-off/{id}.{turns}.cut", id.group());
-    fs::write(bucket.join(&file), &kept[..kept.len() - 1]).unwrap();
-    until("it is accepted", || lab.run(1, "admin accept-archive").status.success().then_some(()));
-    lab.await_problem(1, &format!("after its move: 1, such as {file}"));
-    fs::write(bucket.join(&file), &kept).unwrap();
-    lab.await_members(1, 3);
-    assert!(replay(&api, id) == kept);
-
+    api.status_once(id, |it| it.replicas.is_empty());
+    let replays = lab.store.objects().join("replays");
+    assert!(!disk::files(&replays).is_empty());
     for host in 1..=3 {
+        lab.kill(host);
         lab.server(host).arguments.push("--retention-days=0.00001".into());
-        restart(&mut lab, host, Some("s3://bucket/new"));
+        lab.start(host);
     }
-    until("it has expired", || disk::files(&bucket.join("replays")).is_empty().then_some(()));
+    until("it has expired", || disk::files(&replays).is_empty().then_some(()));
     let ask = || api.try_send(&format!("GET /v1/matches/{id}"), None, vec![]);
     until("an answer", || ask().filter(|it| it.status != 503)).assert_refused(404, NotFound, "");
 }
 
 #[test]
 fn a_leader_on_a_backup_does_not_hide_what_the_archive_has_behind_its_own_cut_off() {
-    let mut lab = Lab::new(false).with_cell("--compact-every-s 0.5 --archive shared");
+    let mut lab = Lab::new(false).with_cell("--compact-every-s 0.5");
     let (created, players) = play_past_a_backup(&mut lab);
     let (api, id) = (lab.api(2), created.status.id);
     restore(&mut lab);
@@ -204,7 +189,7 @@ fn a_leader_on_a_backup_does_not_hide_what_the_archive_has_behind_its_own_cut_of
     played.iter().for_each(|turn| whole.push(turn).unwrap());
     let mut ended = MatchStatus { cut_off: None, leader: None, replicas: vec![], ..cut };
     (ended.room.phase, ended.room.turns) = (Phase::Ended, whole.turn_count());
-    let path = lab.path(&format!("shared/replays/0/{}/{id}.json", id.group()));
+    let path = lab.store.objects().join(format!("replays/0/{}/{id}.json", id.group()));
     fs::create_dir_all(path.parent().unwrap()).unwrap();
     fs::write(path.with_extension("replay"), whole.write(Codec::Zstd)).unwrap();
     fs::write(path, serde_json::to_vec(&ended).unwrap()).unwrap();
@@ -220,13 +205,13 @@ fn a_leader_on_a_backup_does_not_hide_what_the_archive_has_behind_its_own_cut_of
 fn a_reader_that_wants_no_cut_offs_is_not_told_that_it_has_caught_up_among_them() {
     // One listing gives a whole shelf of 256 batches.
     const CUT_OFFS: u64 = 300;
-    let lab = Lab::new(false).with_cell(&format!("{HASTY} --archive shared"));
+    let lab = Lab::new(false).with_cell(HASTY);
     let api = lab.api(1);
     let status = api.status_once(api.create_running("any"), |_| true);
     let divergence = Divergence { turn: 0, minority: SeatSet::EMPTY, hashes: vec![] };
     let last = FeedEvent::Divergence { match_id: MatchId::default(), label: "".into(), divergence };
     for number in 0..=CUT_OFFS {
-        let shelf = lab.path(&format!("shared/feed/0/7/{}", number / 256));
+        let shelf = lab.store.objects().join(format!("feed/0/7/{}", number / 256));
         fs::create_dir_all(&shelf).unwrap();
         let (events, cut_offs) = match number {
             CUT_OFFS => (json!([last]), json!([])),

@@ -1,8 +1,37 @@
-//! Whether the hosts that have just answered may speak for their cell.
+//! The hosts of a cell, and which of them fail together.
 
-use crate::{Keeper, with_failure_domains};
 use ironfield_protocol::NodeId;
 use std::collections::BTreeSet;
+
+/// A host of the cell.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Keeper {
+    pub id: NodeId,
+    /// The machine that it runs on. Hosts on one machine fail together.
+    pub machine: String,
+    /// Its availability zone. The hosts that name none count as one zone.
+    pub zone: String,
+    /// Whether it has lately failed to answer.
+    pub is_suspect: bool,
+    /// Whether an operator has given it up.
+    pub is_leaving: bool,
+}
+
+impl Keeper {
+    /// A sound host on a machine of its own, with no zone.
+    pub fn alone(id: NodeId) -> Keeper {
+        let (machine, zone) = (id.to_string(), String::new());
+        Keeper { id, machine, zone, is_suspect: false, is_leaving: false }
+    }
+}
+
+/// Counts each host as a machine of its own if the whole cell is on one machine.
+pub fn with_failure_domains(mut keepers: Vec<Keeper>) -> Vec<Keeper> {
+    if keepers.windows(2).all(|pair| pair[0].machine == pair[1].machine) {
+        keepers.iter_mut().for_each(|keeper| keeper.machine = keeper.id.to_string());
+    }
+    keepers
+}
 
 /// Whether most of the machines of these hosts have one that `has_answered`. Machines are counted, so that
 /// the loss of any one leaves a majority, however many hosts it ran.
