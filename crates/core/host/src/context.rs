@@ -22,6 +22,7 @@ use crate::storage::segments::Segments;
 use crate::storage::wal::Wal;
 use crate::storage::witness::Witness;
 use crate::timeline::store::Timelines;
+use crate::uploader::Uploader;
 use crate::wire::PeerMessage;
 use bytes::Bytes;
 use fastrand::Rng;
@@ -69,6 +70,7 @@ pub struct Context {
     pub pending: Pending,
     /// The matches about which the archive has been asked, and has yet to answer.
     pub questions: BTreeSet<MatchId>,
+    pub uploader: Uploader,
     pub blocks: Cache<(MatchId, SegmentNumber), Block>,
     pub snapshots: Cache<(MatchId, PackedDigest), Bytes>,
     pub cohorts: Cohorts,
@@ -113,6 +115,7 @@ impl Context {
             feeds: Feeds::default(),
             pending: Pending::default(),
             questions: BTreeSet::new(),
+            uploader: Uploader::default(),
             blocks: Cache::new(BLOCK_CACHE_BYTES),
             snapshots: Cache::new(config.snapshot_cache_bytes),
             cohorts: Cohorts::new(config.cohort_seats_max),

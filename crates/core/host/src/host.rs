@@ -26,6 +26,7 @@ mod sealing;
 pub mod state;
 mod timelines;
 mod unknown_matches;
+mod uploads;
 
 use crate::context::Context;
 use crate::feeds::Origin;

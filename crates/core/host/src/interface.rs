@@ -375,6 +375,12 @@ pub struct Stats {
     pub rooms_on_hold: u64,
     pub segments_missing: u64,
     pub snapshot_cache_bytes: u64,
+    /// The memory that is reserved for snapshots on their way to the archive, or taken by them.
+    pub unarchived_snapshot_bytes: u64,
+    /// How long the oldest ended match has waited for the archive.
+    pub oldest_result_wait_seconds: u64,
+    /// The same, among ended matches, snapshots and evidence.
+    pub oldest_upload_wait_seconds: u64,
 
     /// Turns saved in rooms that this host leads, not counting those loaded from a recorded log.
     pub turns_saved: u64,

@@ -14,8 +14,8 @@
 //! 4. `raft::consensus` wraps the `raft` crate, and `storage::compaction` shortens its log.
 //! 5. `context` holds what all the replicas of a host share, which is the next layer.
 //! 6. `cell` is what a host knows about the others, and `storage` decides what goes to disk. `feeds`
-//!    are the edges' subscriptions, `pending` the unfinished jobs, `schedule` the times of turns, and
-//!    `timeline` what each match's players have felt.
+//!    are the edges' subscriptions, `pending` the unfinished jobs, `uploader` the writes to the archive,
+//!    `schedule` the times of turns, and `timeline` what each match's players have felt.
 //! 7. `outbox` queues the effects, and `wire` defines the messages between hosts.
 //! 8. Plain data, which needs no `Context`: `ids`, `interface` and `api` for the driver, `raft::log`
 //!    and `raft::members` for a log, and `group::state` and `group::command` for what is replicated.
@@ -44,6 +44,7 @@ mod recovery;
 mod schedule;
 mod storage;
 pub mod timeline;
+mod uploader;
 mod wire;
 
 pub use api::call::*;

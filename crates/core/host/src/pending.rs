@@ -1,7 +1,5 @@
 //! The jobs that leaders have given to other threads, and the limits on their number.
 
-mod evidence;
-
 use crate::feeds::Page;
 use crate::ids::SegmentNumber;
 use crate::interface::{Job, SnapshotTask};
@@ -10,7 +8,7 @@ use crate::storage::late_reports_job::LateReportsJob;
 use bytes::Bytes;
 use ironfield_protocol::upstream::Urgency;
 use ironfield_protocol::{MatchId, NodeId, Seat};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// No read is started for a spectator while this many jobs are unfinished. Players have the higher
 /// `READS_MAX`, so spectators are turned away first.
@@ -19,8 +17,6 @@ const READS_MAX: usize = 1024;
 
 /// The most pages that may wait for one read.
 const READERS_MAX: usize = 256;
-
-const ARCHIVING_MAX: usize = 16;
 
 /// What a job was started for, and so what to do with its result. A result is dropped if the
 /// leader's `term` has ended.
@@ -59,8 +55,6 @@ pub struct Pending {
     next_token: u64,
     purposes: BTreeMap<u64, Purpose>,
     readers: BTreeMap<(MatchId, SegmentNumber), Vec<Page>>,
-    archiving: BTreeSet<MatchId>,
-    pub evidence: evidence::EvidenceWrites,
     /// Whether the scans of old reports, which share a thread, wait for a read that has not returned.
     pub are_scans_stalled: bool,
 }
@@ -157,15 +151,5 @@ impl Pending {
     pub fn has_room(&self, urgency: Urgency) -> bool {
         self.purposes.len()
             < if urgency == Urgency::Player { READS_MAX } else { READS_FOR_SPECTATORS_MAX }
-    }
-
-    /// Notes that a match is being archived or looked for there. Returns false if it already is, or if too many others
-    /// are.
-    pub fn begin_archiving(&mut self, room: MatchId) -> bool {
-        self.archiving.len() < ARCHIVING_MAX && self.archiving.insert(room)
-    }
-
-    pub fn finish_archiving(&mut self, room: MatchId) {
-        self.archiving.remove(&room);
     }
 }

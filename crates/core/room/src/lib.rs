@@ -44,5 +44,7 @@ pub use progress::Whereabouts;
 pub use report_index::ReportIndex;
 pub use room::{PreloadError, Room};
 pub use saves::heritable;
-pub use sequencer::{Evidence, ReportScan, RoomEffect, ScanResult, Sequencer, UploadPolicy};
+pub use sequencer::{
+    ArchiveNeeds, Evidence, ReportScan, RoomEffect, ScanResult, Sequencer, UploadPolicy,
+};
 pub use snapshot::{CheckedSnapshot, check_snapshot};

@@ -25,6 +25,7 @@ mod suspension;
 mod turn_reports;
 mod uploads;
 
+pub use archive_writes::ArchiveNeeds;
 pub use evidence::Evidence;
 pub use report_scan::{ReportScan, ScanResult};
 
@@ -75,7 +76,10 @@ pub enum RoomEffect {
     Found { requester: u64, before: TurnNumber, snapshot: Option<StoredSnapshot> },
     /// That answer is still to come.
     StillFinding { requester: u64, before: TurnNumber },
-    /// Put this snapshot in the archive, and answer with [`Sequencer::snapshot_written`].
+    /// Set memory aside for a snapshot of up to `len` bytes, in place of any that the room has asked for before. Call
+    /// [`Sequencer::archive_reserved`] once there is room.
+    ReserveForArchive { len: u32 },
+    /// Keep this snapshot in that memory, put it in the archive, and answer with [`Sequencer::snapshot_written`].
     WriteToArchive(StoredSnapshot),
     /// Read this snapshot from the archive, check and keep it as for a `Check`, and answer with
     /// [`Sequencer::snapshot_read`].

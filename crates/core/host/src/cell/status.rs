@@ -23,7 +23,7 @@ pub struct Status {
     pub sync_time: Duration,
     /// Its round trip to the nearest host that it hears.
     pub least_round_trip: Duration,
-    /// It is configured to lead only if no other host can.
+    /// It should lead only if no other host can: it is configured so, or cannot use its API or the archive.
     pub avoid_leading: bool,
     pub rooms_led: u32,
     pub rooms_held: u32,
@@ -54,6 +54,20 @@ pub struct Status {
     /// It has archived such a match without its turns, and still looks for those.
     #[serde(default, with = "OptionalSince::<3>")]
     pub seeks_sealed_turns: bool,
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub archive: ArchiveUse,
+}
+
+/// How a host's recent writes to the archive have gone, from the worst to the best.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ArchiveUse {
+    Fails,
+    #[default]
+    Unknown,
+    /// It has just stored its record.
+    Reaches,
+    /// It has stored a match or a snapshot too, not long ago.
+    Writes,
 }
 
 /// The formats that a host supports, which it tells the others with every status.

@@ -8,6 +8,7 @@ use crate::interface::Job;
 use crate::storage::segments::Loss;
 use ironfield_protocol::api::{MatchStatus, Phase};
 use ironfield_protocol::{CutOff, NodeId, frame};
+use std::time::Duration;
 
 impl Hosted {
     /// The phase that the match's status shows.
@@ -80,11 +81,15 @@ fn cut(status: &mut MatchStatus, cut_off: CutOff) {
 impl Context {
     /// Begins to archive a match, which [`Done::Archived`](crate::Done::Archived) answers.
     ///
-    /// Returns false if it cannot begin yet: too many jobs for the archive are unfinished, or some of the
+    /// Returns false if it cannot begin yet: the uploader has no slot or is backing off, or some of the
     /// match's turns are missing and nobody has accepted that.
     pub fn archive(&mut self, state: &State, hosted: &Hosted, replicas: &[NodeId]) -> bool {
+        let age = || {
+            let ended_unix_s = hosted.room.result().ended_unix_s.filter(|&it| it > 0);
+            Duration::from_secs(ended_unix_s.map_or(0, |it| self.unix_s.saturating_sub(it)))
+        };
         let may_begin = self.segments.loss(hosted.id) != Some(Loss::Unresolved)
-            && self.pending.begin_archiving(hosted.id);
+            && self.uploader.begin_result(self.now, hosted.id, age);
         if may_begin {
             let status = hosted.status(replicas, self);
             self.out.job(Job::Archive(state.turns(hosted).recording(status)));

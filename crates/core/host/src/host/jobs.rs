@@ -35,17 +35,25 @@ impl Host {
                 cx.stats.segments_repaired += u64::from(ok);
                 self.replicas.wake(id.group);
             }
-            Done::Witnessed(stored) => self.on_witnessed(stored),
+            Done::Witnessed(stored) => {
+                if stored.is_some() {
+                    cx.uploader.standing.on_record(cx.now);
+                }
+                self.on_witnessed(stored);
+            }
             Done::Read { token, blocks } => self.on_read(token, blocks),
             Done::ReportsScanned { token, answer } => self.on_reports_scanned(token, answer),
             Done::SnapshotChecked { token, checked } => self.on_snapshot_checked(token, checked),
             Done::SnapshotArchived { task, ok } => {
-                if let Some(mut leading) = self.replicas.leading(task.room.group(), cx) {
+                if cx.uploader.finish_save(cx.now, task, ok)
+                    && let Some(mut leading) = self.replicas.leading(task.room.group(), cx)
+                {
                     leading.on_snapshot_archived(task, ok);
                 }
+                self.run_uploader();
             }
             Done::EvidenceArchived { task, ok } => {
-                cx.pending.evidence.finish(cx.now, task, ok);
+                cx.uploader.finish_evidence(cx.now, task, ok);
                 if ok && let Some(mut leading) = self.replicas.leading(task.room.group(), cx) {
                     leading.on_evidence_archived(task, ok);
                 }
@@ -59,7 +67,7 @@ impl Host {
                 });
             }
             Done::Archived { room, ok } => {
-                cx.pending.finish_archiving(room);
+                cx.uploader.finish_result(cx.now, room, ok);
                 if let Some(mut leading) = self.replicas.leading(room.group(), cx).filter(|_| ok) {
                     leading.on_archived(room);
                 } else if ok && let Some(Replica::Sealed(sealed)) = self.replicas.wake(room.group())

@@ -55,7 +55,7 @@ impl Host {
         self.report_status();
         self.tend_timelines();
         self.shed_uploads();
-        self.cx.pending.evidence.try_those_due(now, &mut self.cx.out);
+        self.run_uploader();
         self.cx.failure_detector.follow(&self.cx.cell, now);
         self.found_key_group_if_unanimous();
         self.offer_sealed_keys();
@@ -69,6 +69,7 @@ impl Host {
             self.note_partings();
             self.broadcast_register();
             self.share_tombstones();
+            self.review_uploader();
             self.tidy_disk();
         }
     }
@@ -95,6 +96,9 @@ impl Host {
             rooms_on_hold: 0,
             segments_missing: cx.segments.missing(&cx.cell) as u64,
             snapshot_cache_bytes: cx.snapshots.bytes() as u64,
+            unarchived_snapshot_bytes: cx.uploader.saves.bytes() as u64,
+            oldest_result_wait_seconds: cx.uploader.waits.of_results.as_secs(),
+            oldest_upload_wait_seconds: cx.uploader.waits.of_all.as_secs(),
             ..cx.stats
         };
         let (mut load, mut turns_per_s, mut groups_leaderless, mut uploading) = (0, 0, 0, 0u32);
@@ -136,7 +140,9 @@ impl Host {
             disk_dead: self.cx.is_disk_dead(),
             out_of_room: self.cx.out_of_room,
             sync_time: self.cx.wal.sync_time(self.cx.now),
-            avoid_leading: self.cx.config.avoid_leading || self.cx.is_api_unreachable,
+            avoid_leading: self.cx.config.avoid_leading
+                || self.cx.is_api_unreachable
+                || self.cx.uploader.standing.is_aside(),
             rooms_led: load,
             rooms_held: (stats.rooms_led + stats.rooms_followed) as u32,
             groups_recovering: stats.groups_recovering as u32,
@@ -153,6 +159,7 @@ impl Host {
             failure_timeout: Some(self.cx.config.failure_timeout),
             has_sealed_keys: self.sealed_keys().is_some(),
             has_sealed_matches: self.has_sealed_matches(),
+            archive: self.cx.uploader.standing.own(),
             seeks_sealed_turns: self.sealed_replicas().any(|it| it.seeks_turns()),
         };
         let cx = &mut self.cx;

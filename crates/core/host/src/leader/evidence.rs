@@ -19,7 +19,8 @@ impl Leading<'_> {
             Evidence::State(stored, _) => self.cx.snapshots.get((room, stored.name)).cloned(),
         };
         let cx = &mut *self.cx;
-        let begin = |packed| cx.pending.evidence.begin(cx.now, task, evidence, packed, &mut cx.out);
+        let begin =
+            |packed| cx.uploader.evidence.begin(cx.now, task, evidence, packed, &mut cx.out);
         if !packed.is_some_and(begin) {
             self.on_evidence_archived(task, false);
         }

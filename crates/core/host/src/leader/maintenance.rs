@@ -236,7 +236,6 @@ impl Leading<'_> {
         {
             led.retirement = Retirement::Archived { ended_at: at };
             self.cx.stats.matches_archived += 1;
-            self.cx.pending.evidence.hasten(self.cx.now, id);
             self.tell_sequencer(id, Sequencer::match_archived);
         }
     }

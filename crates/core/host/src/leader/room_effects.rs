@@ -74,6 +74,11 @@ impl Leading<'_> {
                 RoomEffect::ArchiveEvidence(id, evidence) => {
                     self.archive_evidence(room, id, evidence)
                 }
+                RoomEffect::ReserveForArchive { len } => {
+                    if self.cx.uploader.saves.reserve(self.cx.now, room, len as usize) {
+                        sequencer.archive_reserved();
+                    }
+                }
                 RoomEffect::WriteToArchive(stored) => self.write_to_archive(room, stored),
                 RoomEffect::ReadFromArchive { claim, link } => {
                     let header = SnapshotHeader { claim, link, packed_len: 0 };

@@ -1,14 +1,21 @@
 //! The leader's part in suspending and forking matches.
 
 use crate::api::call::{Refusal, SaveCall};
-use crate::group::command::Command;
-use crate::interface::{Job, SnapshotTask};
+use crate::group::command::{Command, Slot};
+use crate::interface::SnapshotTask;
 use crate::leader::state::Leading;
 use crate::leader::waiters::Operation;
-use ironfield_core_room::OrderError;
+use ironfield_core_room::{ArchiveNeeds, OrderError};
 use ironfield_protocol::MatchId;
 use ironfield_protocol::upstream::StoredSnapshot;
 use std::task::Poll;
+
+impl super::Leader {
+    /// What the uploader must keep for the room in this slot.
+    pub fn archive_needs(&mut self, slot: Slot) -> Option<ArchiveNeeds> {
+        Some(self.led(slot)?.sequencer.as_ref()?.archive_needs())
+    }
+}
 
 impl Leading<'_> {
     /// Acts on a call, and returns its command, if it has one, and what it is to be answered with.
@@ -44,11 +51,17 @@ impl Leading<'_> {
         Ok((None, operation))
     }
 
+    /// Hands a snapshot to the uploader, which keeps its bytes until they are written.
     pub(super) fn write_to_archive(&mut self, room: MatchId, stored: StoredSnapshot) {
-        let task = SnapshotTask { room, term: self.leader.term, header: stored.header };
-        match self.cx.snapshots.get((room, stored.name)).cloned() {
-            Some(packed) => self.cx.out.job(Job::ArchiveSnapshot { task, packed }),
-            None => self.on_snapshot_archived(task, false),
+        let (task, cx) =
+            (SnapshotTask { room, term: self.leader.term, header: stored.header }, &mut *self.cx);
+        let dropped = match cx.snapshots.get((room, stored.name)).cloned() {
+            Some(packed) => cx.uploader.saves.pin(cx.now, task, packed),
+            None => Some(task),
+        };
+        cx.uploader.begin_writes(cx.now, &mut cx.out);
+        if let Some(task) = dropped {
+            self.on_snapshot_archived(task, false);
         }
     }
 

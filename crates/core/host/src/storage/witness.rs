@@ -116,6 +116,8 @@ pub struct Witness {
     recorded: (Incarnation, Age),
     /// Whether a replica awaited repair then, so that this age does not count against every disk.
     is_provisional: bool,
+    /// Whether to store the record even if it has not changed, to show that this host can use the bucket.
+    pub is_renewal_wanted: bool,
     /// What it last recorded while no replica awaited repair, and then of each disk since.
     before_repair: DiskProgress,
     during_repair: Vec<DiskProgress>,
@@ -157,7 +159,8 @@ impl Witness {
         let has_news = wal.is_logged(1)
             && wal.saved_age.1 > 0
             && (wal.saved_age > self.recorded
-                || wal.saved_age == self.recorded && self.is_provisional && !awaits_repair);
+                || wal.saved_age == self.recorded
+                    && (self.is_provisional && !awaits_repair || self.is_renewal_wanted));
         self.next_request.take_if(|at| now >= *at && (self.wait.is_some() || has_news))?;
         let history = wal.notes.register().ages.of(host).clone();
         let latest = DiskProgress { owned_up: wal.notes.owned_up(), history, saved: wal.saved_age };

@@ -164,6 +164,10 @@ pub struct Cell {
     pub revoked: Vec<FeedId>,
     /// The seats that were asked to upload a snapshot, in order.
     pub asked_to_upload: Vec<Seat>,
+    /// The feeds of other matches than the watched one, each with the uploads that it has been asked for.
+    pub other_feeds: BTreeMap<FeedId, Vec<(Seat, u32)>>,
+    /// If this is set, the jobs that use the archive are left here for the story to answer.
+    pub archive_jobs: Option<Vec<(NodeId, Job)>>,
     /// The seats that were sent away for having turns which the match has lost.
     pub with_other_history: Vec<Seat>,
     hosts: BTreeMap<NodeId, Host>,
@@ -532,6 +536,11 @@ impl Cell {
                 let answer = Err(LateReportsError::Shortage);
                 self.give(from, Input::Done(Done::ReportsScanned { token, answer }));
             }
+            Effect::Job(
+                job @ (Job::Archive(_) | Job::ArchiveSnapshot { .. } | Job::Witness { .. }),
+            ) if self.archive_jobs.is_some() => {
+                self.archive_jobs.as_mut().unwrap().push((from, job))
+            }
             Effect::Job(job) => self.work(from, job),
             Effect::Reply(_, reply) => self.replies.push_back(reply),
             Effect::Adopt(_) => {}
@@ -543,6 +552,10 @@ impl Cell {
         match Format::NEWEST.decode(body).unwrap() {
             ToEdge::Leads { group, .. } if self.watched.is_some_and(|id| id.group() == group) => {
                 self.open(from)
+            }
+            ToEdge::Turn { feed, .. } if self.other_feeds.contains_key(&feed) => {}
+            ToEdge::UploadWanted { feed, seat, turn } if self.other_feeds.contains_key(&feed) => {
+                self.other_feeds.entry(feed).or_default().push((seat, turn));
             }
             ToEdge::Turn { bytes, feed } => {
                 let turn = Turn::parse(bytes).unwrap();
@@ -600,7 +613,7 @@ impl Cell {
         }
     }
 
-    fn work(&mut self, host: NodeId, job: Job) {
+    pub fn work(&mut self, host: NodeId, job: Job) {
         let Disk { segments, unreadable, damaged_room, .. } = self.disks.get_mut(&host).unwrap();
         let done = match job {
             Job::WriteSegment { id, blocks } => {
@@ -733,7 +746,11 @@ impl Cell {
                 self.evidence.extend(ok.then_some(task.id));
                 Done::EvidenceArchived { task, ok }
             }
-            Job::CheckSnapshot { .. } | Job::ArchiveSnapshot { .. } | Job::ReadSnapshot(_) => {
+            Job::CheckSnapshot { token, header, packed } => Done::SnapshotChecked {
+                token,
+                checked: ironfield_core_room::check_snapshot(&header, &packed),
+            },
+            Job::ArchiveSnapshot { .. } | Job::ReadSnapshot(_) => {
                 panic!("no story needs {job:?}")
             }
         };

@@ -37,6 +37,7 @@ mod standing;
 mod timelines;
 mod unanimity;
 mod untraced;
+mod uploader;
 mod uploads;
 mod witness;
 

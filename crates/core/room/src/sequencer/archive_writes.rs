@@ -1,8 +1,12 @@
 //! Gets a snapshot from a seat into the archive, and notes in the log that it is there.
+//!
+//! The room first reserves space in its host's budget, so that no seat uploads bytes that cannot be kept. It seeks one
+//! snapshot at a time, the newest first. The host then keeps the bytes, and retries the write by itself.
 
 use super::{RoomEffect, Sequencer};
 use crate::Room;
 use crate::record::Note;
+use crate::snapshot::packed_len_max;
 use crate::snapshot_vote::interval;
 use ironfield_protocol::api::{ArchivedSnapshot, Phase};
 use ironfield_protocol::client::{SnapshotClaim, SnapshotHeader};
@@ -11,9 +15,10 @@ use ironfield_protocol::{SeatSet, Time, TurnNumber};
 use std::task::Poll;
 use std::time::Duration;
 
+/// The wait before a snapshot is sought again, after the host has dropped it.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-/// An archive that has refused a snapshot for this long is given up on.
+/// A snapshot that has not reached the archive in this time is given up.
 const RETRIED_FOR: Duration = Duration::from_secs(600);
 
 /// How much play a request waits for an open vote, if an older snapshot can be had. A vote of a slow match with a
@@ -30,10 +35,35 @@ const REOPENED_WITHIN: Duration = Duration::from_secs(20);
 #[derive(Debug, Default)]
 pub(super) struct ArchiveWrites {
     all: Vec<Write>,
+    reservation: Option<Reservation>,
     /// The seats that were attached at the last tick of a pause.
     attached_in_pause: SeatSet,
     /// The last snapshot that the archive was asked to take.
     last_sent: Option<SnapshotClaim>,
+}
+
+/// Space in the host's budget, for the write with this `before`.
+#[derive(Clone, Copy, Debug)]
+struct Reservation {
+    before: TurnNumber,
+    is_granted: bool,
+}
+
+/// What the host must keep for a room's writes. It may free anything else.
+#[derive(Clone, Copy, Debug)]
+pub struct ArchiveNeeds {
+    /// The space that the room last asked for.
+    pub reservation: bool,
+    /// The bytes of this snapshot.
+    pub write: Option<SnapshotClaim>,
+}
+
+/// What a write needs next.
+pub(super) enum Step {
+    /// Space for this many bytes. Answer with [`Sequencer::archive_reserved`].
+    Reserve(u32),
+    /// The newest snapshot below this turn. Answer with [`ArchiveWrites::found`].
+    Find(TurnNumber),
 }
 
 /// The archiving of the newest snapshot of a turn below `before` that can be had.
@@ -74,13 +104,63 @@ impl ArchiveWrites {
         }
     }
 
-    /// The `before` of a write that needs its snapshot found. Answer with [`ArchiveWrites::found`].
-    pub fn next_to_find(&mut self, now: Time) -> Option<TurnNumber> {
+    /// The newest snapshot that the host has been given, and has yet to write.
+    fn being_written(&self) -> Option<SnapshotClaim> {
+        let claim =
+            |it: &Write| if let Stage::Writing(claim) = it.stage { Some(claim) } else { None };
+        self.all.iter().filter_map(claim).max_by_key(|it| it.turn)
+    }
+
+    /// Ends the writes that have taken too long, or that could no longer be noted in the log.
+    fn expire(&mut self, now: Time, room: &Room) {
         self.all.retain(|it| !matches!(it.stage, Stage::Settled(_, at) if now - at >= SETTLED_FOR));
-        let write =
-            self.all.iter_mut().find(|it| matches!(it.stage, Stage::Due(at) if at <= now))?;
-        write.stage = Stage::Finding;
-        Some(write.before)
+        for write in
+            self.all.iter_mut().filter(|it| room.is_ended() || now - it.since >= RETRIED_FOR)
+        {
+            if let Stage::Due(_) | Stage::Writing(_) = write.stage {
+                write.stage = Stage::Settled(None, now);
+            }
+        }
+    }
+
+    pub fn next_step(&mut self, now: Time, room: &Room) -> Option<Step> {
+        self.expire(now, room);
+        while self.all.iter().all(|it| it.stage != Stage::Finding) {
+            // The host keeps one snapshot for each match, so a write of an older one must wait.
+            let held = self.being_written();
+            let is_due = |it: &&mut Write| {
+                matches!(it.stage, Stage::Due(at) if at <= now)
+                    && held.is_none_or(|held| held.turn < it.before)
+            };
+            let Some(write) = self.all.iter_mut().filter(is_due).max_by_key(|it| it.before) else {
+                self.reservation = None;
+                break;
+            };
+            let (before, saves) = (write.before, &room.state.saves);
+            let claims = || room.winners(before).map(|it| it.claim);
+            let newest = claims().next();
+            if let Some(claim) = newest.filter(|&it| held == Some(it) || saves.is_archived(it)) {
+                write.stage = if held == newest {
+                    Stage::Writing(claim)
+                } else {
+                    Stage::Settled(newest, now)
+                };
+                continue;
+            }
+            return match self.reservation.filter(|it| it.before == before) {
+                Some(Reservation { is_granted: false, .. }) => None,
+                Some(_) => {
+                    write.stage = Stage::Finding;
+                    Some(Step::Find(before))
+                }
+                None => {
+                    self.reservation = Some(Reservation { before, is_granted: false });
+                    let lens = claims().take_while(|&it| !saves.is_archived(it)).map(|it| it.len);
+                    Some(Step::Reserve(lens.max().map_or(0, packed_len_max)))
+                }
+            };
+        }
+        None
     }
 
     pub fn found(
@@ -90,20 +170,26 @@ impl ArchiveWrites {
         before: TurnNumber,
         snapshot: Option<StoredSnapshot>,
     ) -> Option<RoomEffect> {
+        let (claim, held) = (snapshot.map(|it| it.header.claim), self.being_written());
         let write = self.all.iter_mut().find(|it| it.before == before)?;
+        self.reservation = None;
+        if let Some(held) = held.filter(|held| claim.is_none_or(|it| it.turn <= held.turn)) {
+            write.stage = Stage::Writing(held);
+            return None;
+        }
         let unarchived = snapshot.filter(|it| !room.state.saves.is_archived(it.header.claim));
         self.last_sent = unarchived.as_ref().map(|it| it.header.claim).or(self.last_sent);
         write.stage = match unarchived {
             Some(stored) => Stage::Writing(stored.header.claim),
-            None => Stage::Settled(snapshot.map(|it| it.header.claim), now),
+            None => Stage::Settled(claim, now),
         };
         unarchived.map(RoomEffect::WriteToArchive)
     }
 
     fn written(&mut self, now: Time, claim: SnapshotClaim, is_safe: bool) {
         for write in self.all.iter_mut().filter(|it| it.stage == Stage::Writing(claim)) {
-            write.stage = match is_safe || now - write.since >= RETRIED_FOR {
-                true => Stage::Settled(is_safe.then_some(claim), now),
+            write.stage = match is_safe {
+                true => Stage::Settled(Some(claim), now),
                 false => Stage::Due(now + RETRY_AFTER),
             };
         }
@@ -173,7 +259,17 @@ impl Sequencer {
         }
     }
 
-    /// Takes the answer to a [`RoomEffect::WriteToArchive`].
+    /// Takes the answer to a [`RoomEffect::ReserveForArchive`].
+    pub fn archive_reserved(&mut self) {
+        self.uploads.archive_writes.reservation.iter_mut().for_each(|it| it.is_granted = true);
+    }
+
+    pub fn archive_needs(&self) -> ArchiveNeeds {
+        let writes = &self.uploads.archive_writes;
+        ArchiveNeeds { reservation: writes.reservation.is_some(), write: writes.being_written() }
+    }
+
+    /// Takes the answer to a [`RoomEffect::WriteToArchive`]. It is not `is_safe` if the host has dropped the bytes.
     pub fn snapshot_written(&mut self, now: Time, header: SnapshotHeader, is_safe: bool) {
         self.uploads.archive_writes.written(now, header.claim, is_safe);
         if is_safe && self.record.state.phase != Phase::Ended {

@@ -8,7 +8,7 @@
 
 use super::RoomEffect;
 use super::archive_reads::ArchiveReads;
-use super::archive_writes::ArchiveWrites;
+use super::archive_writes::{ArchiveWrites, Step};
 use super::lifecycle::RECONNECT_GRACE;
 use super::snapshot_requests::{Asker, BRIEF_WAIT, Progress, REASSURE_EVERY, Request};
 use crate::saves::Winner;
@@ -314,8 +314,10 @@ impl Uploads {
         while let Some(overdue) = self.under_way.iter().find(|upload| now >= upload.deadline) {
             self.give_up(overdue.seat);
         }
-        while let Some(before) = self.archive_writes.next_to_find(now) {
-            self.find(now, room, Asker::Archive, before);
+        match self.archive_writes.next_step(now, room) {
+            Some(Step::Reserve(len)) => return Some(RoomEffect::ReserveForArchive { len }),
+            Some(Step::Find(before)) => self.find(now, room, Asker::Archive, before),
+            None => {}
         }
         let check = self.under_way.iter_mut().find_map(Upload::check);
         check.or_else(|| self.ask(now, room)).or_else(|| self.answer(now, room, unsaved))

@@ -250,6 +250,7 @@ impl Table {
                     self.found.push(snapshot.map(|stored| stored.header.claim.turn));
                 }
                 RoomEffect::StillFinding { .. } => {}
+                RoomEffect::ReserveForArchive { .. } => self.sequencer.archive_reserved(),
                 RoomEffect::WriteToArchive(stored) => {
                     let is_safe = !self.is_archive_down;
                     self.archive.extend(is_safe.then_some(stored));

@@ -287,6 +287,18 @@ const GAUGES: &[Description] = &[
     ("ironfield_rooms_followed", "Matches of which this host is a follower"),
     ("ironfield_rooms_unarchived", "Ended matches that the archive does not have yet"),
     (
+        "ironfield_unarchived_snapshot_bytes",
+        "Memory for snapshots on their way to the archive, of 256 MiB",
+    ),
+    (
+        "ironfield_oldest_result_wait_seconds",
+        "How long the oldest ended match has waited for the archive",
+    ),
+    (
+        "ironfield_oldest_upload_wait_seconds",
+        "How long the oldest ended match, snapshot or piece of evidence has waited for the archive",
+    ),
+    (
         "ironfield_rooms_on_hold",
         "Matches that this host leads and that are held until their players have been heard",
     ),
