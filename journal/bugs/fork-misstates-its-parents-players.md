@@ -1,6 +1,6 @@
 # A fork misstates its parent's players
 
-**State:** open, and no fix has been tried. **Found by:** an independent test of forks (WA3).
+**State:** fixed in format 4. **Found by:** an independent test of forks (WA3).
 
 ## How it showed
 
@@ -17,7 +17,7 @@ All five cases take only plain use, and break what [saves](../../docs/saves.md) 
 
 ## Cause
 
-All are in `crates/core/room/src/heritage.rs`.
+All were in `crates/core/room/src/heritage.rs`.
 
 - Case 1: `LogReader::finish` takes the removed seats out of `departed`. So her `Left` follows the fork's `Started`, which clears `played`.
 - Case 2: `pass_on` takes an empty list of occupants for a seat that never changed hands, before it looks at `is_replaced`.
@@ -25,15 +25,12 @@ All are in `crates/core/room/src/heritage.rs`.
 
 ## Fix
 
-These are proposed.
-
-- Case 1: have `close_recorded_log` write inherited removals too.
-- Case 2: look at `is_replaced` first, and list the first player before the substitute.
-- Cases 3 to 5: list both changes as occupants from the cut, after the earlier ones.
+[The ledger of seats](../ledger-of-seats.md) replaces the code that rebuilt a fork's seats from a result. A fork's `players` now appends
+to it like any other change. A removed player's `Left` comes before the fork's `Started`, as a leaver's does. Cases 1 and 2 are fixed in format 3 too.
 
 ## Test
 
-These stories in `crates/core/room/tests/stories/forks.rs` are expected to fail.
+These stories in `crates/core/room/tests/stories/forks.rs` failed before the fix.
 
 1. `a_player_who_is_removed_in_the_last_pause_is_no_no_show_in_a_fork`
 2. `a_fork_lists_the_first_player_of_a_seat_that_it_gives_to_another`

@@ -8,6 +8,7 @@ mod seating;
 mod saves;
 
 use crate::format::{Format, Needs, OptionalSince, Since};
+use crate::ledger::Ledger;
 use crate::registration::Policy;
 use crate::turn::{Divergence, EndReason};
 use crate::{CellId, GroupId, MatchId, NodeId, PassGeneration, Seat, StateHash, TurnNumber};
@@ -96,6 +97,12 @@ pub struct RoomStatus {
     /// The divergences of which the room collects evidence.
     #[serde(default, with = "OptionalSince::<2>")]
     pub postmortems: Vec<Postmortem>,
+    /// The generation of each seat's first pass, in a match that began with recorded turns in format 4 or later.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub first_passes: Vec<PassGeneration>,
+    /// The history of the seats, which a fork takes over. It is `None` while the result and the turns say as much.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub ledger: Option<Ledger>,
 }
 
 /// Why a match is paused.

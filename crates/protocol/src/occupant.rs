@@ -1,6 +1,6 @@
 //! The players who have had a seat, one after another.
 
-use crate::{MatchResult, Seat, SeatResult, TurnNumber};
+use crate::{MatchResult, Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
 
 /// One of the players who have had a seat.
@@ -28,9 +28,9 @@ pub enum Exit {
     Left,
     /// It was dropped, and the seat was assigned before it came back.
     Dropped,
-    /// An official removed it.
+    /// An official removed it, or a fork left its seat open.
     Removed,
-    /// An official reissued the seat to a substitute, which no turn shows.
+    /// An official or a fork gave the seat to a substitute, which no turn shows.
     Substituted,
 }
 
@@ -38,13 +38,6 @@ pub enum Exit {
 pub(crate) type Occupancy = (Seat, bool, Vec<Occupant>);
 
 impl MatchResult {
-    /// The result without the assignments that the first `turns` turns do not hold. It says who plays
-    /// in a match that goes on from those turns.
-    pub fn as_of(mut self, turns: TurnNumber) -> MatchResult {
-        self.seats.iter_mut().for_each(|seat| seat.undo_assignments_from(turns));
-        self
-    }
-
     pub(crate) fn occupancies(&self) -> Vec<Occupancy> {
         let seats = (0..=u8::MAX).map(Seat).zip(&self.seats);
         let unusual = seats.filter(|(_, it)| it.open || !it.occupants.is_empty());
@@ -58,26 +51,6 @@ impl MatchResult {
             (seat.open, seat.occupants) = (open, occupants);
         }
         Some(())
-    }
-}
-
-impl SeatResult {
-    fn undo_assignments_from(&mut self, turn: TurnNumber) {
-        let before = |at: usize| self.occupants[..at].last();
-        let is_later_assignment = |&at: &usize| {
-            self.occupants[at].from_turn >= Some(turn)
-                && before(at).is_none_or(|it| it.exit != Some(Exit::Substituted))
-        };
-        if let Some(at) = (0..self.occupants.len()).find(is_later_assignment) {
-            *self = SeatResult {
-                player: before(at).and_then(|it| it.player.clone()),
-                removed: before(at).is_some_and(|it| it.exit == Some(Exit::Removed)),
-                open: at == 0,
-                occupants: self.occupants[..at].to_vec(),
-                ..SeatResult::default()
-            };
-            self.occupants.last_mut().into_iter().for_each(|last| last.exit = None);
-        }
     }
 }
 
@@ -102,29 +75,4 @@ pub(crate) mod added {
             false => Ok(T::default()),
         }
     }
-}
-
-#[test]
-fn a_match_goes_on_with_whoever_had_the_seat_at_that_turn() {
-    let occupant = |player: &str, from, exit| Occupant {
-        player: Some(player.into()),
-        from_turn: Some(from),
-        exit,
-        no_show: false,
-    };
-    let occupants = vec![
-        occupant("ann", 10, Some(Exit::Substituted)),
-        occupant("bob", 20, Some(Exit::Removed)),
-        occupant("cat", 30, None),
-    ];
-    let seat = SeatResult { player: Some("cat".into()), occupants, ..SeatResult::default() };
-    let result = MatchResult { seats: vec![seat], ..MatchResult::default() };
-    let at = |turns| {
-        let seat = result.clone().as_of(turns).seats.remove(0);
-        (seat.player, seat.open, seat.removed)
-    };
-    assert_eq!(at(10), (None, true, false));
-    assert_eq!(at(11), (Some("bob".into()), false, true));
-    assert_eq!(at(30), (Some("bob".into()), false, true));
-    assert_eq!(at(31), (Some("cat".into()), false, false));
 }

@@ -5,6 +5,7 @@
 
 use crate::api::Relative;
 use crate::format::{OptionalSince, Since};
+use crate::ledger::{Ledger, LedgerEntry, SeatChange};
 use crate::limits::OUTCOME_BYTES_MAX;
 use crate::{MatchSpec, Occupant, Outcome, Seat, SeatSet, TurnNumber};
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,10 @@ pub struct Registration {
     /// What the seats take over with the recorded turns. An entry of an earlier format lacks it on every replica.
     #[serde(default, with = "OptionalSince::<3>")]
     pub inherited: BTreeMap<Seat, InheritedSeat>,
+    /// The ledger that the match begins with. The fields above are what it adds up to. An entry of an earlier format
+    /// lacks it on every replica.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub ledger: Option<Ledger>,
 }
 
 /// What a seat takes over from the match whose turns it begins with, and those turns do not say.
@@ -127,9 +132,30 @@ impl Registration {
                 return Err(RegistrationError::Inherited(seat));
             }
         }
+        let mut entries = self.ledger.iter().flat_map(|it| &it.0);
+        if let Some((&seat, _)) =
+            entries.find(|(seat, all)| seat.0 >= spec.seats || !are_valid(all))
+        {
+            return Err(RegistrationError::Inherited(seat));
+        }
         check_time("disconnect_pause_s", self.policy.disconnect_pause_s, 0)?;
         check_time("finish_timeout_s", self.policy.finish_timeout_s, 1)
     }
+}
+
+/// Whether a match could have written these entries for a seat. The number of its occupants is not checked.
+fn are_valid(entries: &[LedgerEntry]) -> bool {
+    let is_valid = |(at, entry): (usize, &LedgerEntry)| {
+        let mut same_occupant = entries[..at].iter().rev().take_while(|it| !it.change.is_arrival());
+        entry.change.player().is_none_or(|id| check_player_id(id).is_ok())
+            && !same_occupant.any(|it| it.change.is_like(&entry.change))
+            && match &entry.change {
+                SeatChange::Began { .. } => at == 0,
+                SeatChange::GaveOutcome(outcome, _) => outcome.0.len() <= OUTCOME_BYTES_MAX,
+                _ => true,
+            }
+    };
+    entries.is_sorted_by_key(|it| it.turn) && entries.iter().enumerate().all(is_valid)
 }
 
 /// Checks the length of a player's id.

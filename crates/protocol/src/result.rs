@@ -44,11 +44,11 @@ pub struct SeatResult {
     /// How many turns the match had when the seat gave its outcome. The outcome is true only if
     /// those turns decide the game.
     pub turns_at_outcome: Option<TurnNumber>,
-    /// Whether the seat has never had a player.
+    /// Whether the seat has no player until the backend assigns one.
     #[serde(with = "crate::occupant::added")]
     pub open: bool,
     /// If the seat has been assigned or has had a substitute, everybody who has had it, in order. The
-    /// other fields are about the last of them.
+    /// other fields are about the last of them, unless the seat is open.
     #[serde(with = "crate::occupant::added")]
     pub occupants: Vec<Occupant>,
 }

@@ -18,6 +18,8 @@ fn archiver() -> Archiver<()> {
 /// An ended match on hosts 1, 4 and 5, which diverged once.
 fn status(id: u8) -> MatchStatus {
     let room = RoomStatus {
+        first_passes: Vec::new(),
+        ledger: None,
         needs_version_2: false,
         postmortems: Vec::new(),
         paused_by: None,

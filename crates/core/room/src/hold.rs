@@ -14,7 +14,10 @@ impl Room {
     /// The seats with a player who has neither left nor asked to.
     fn seats_that_may_return(&self) -> SeatSet {
         let state = &self.state;
-        SeatSet::all(self.spec().seats) - state.left - state.attendance.leaving - state.seating.open
+        SeatSet::all(self.spec().seats)
+            - state.roster.left
+            - state.attendance.leaving
+            - state.roster.open
     }
 
     /// The seats in play that have no reason to stay away.
@@ -23,7 +26,7 @@ impl Room {
         let done = state.attendance.finished | state.attendance.leaving;
         // Until the match starts, `playing` is as a recorded log has left it.
         if self.has_started() {
-            state.playing - done - state.seats_with_outcomes()
+            state.roster.playing - done - state.seats_with_outcomes()
         } else {
             SeatSet::EMPTY
         }
@@ -42,7 +45,7 @@ impl Room {
             || self.state.officials.has_paused()
             || self.state.ending.is_some()
             || self.is_suspended()
-            || self.would_finish(self.state.playing)
+            || self.would_finish(self.state.roster.playing)
     }
 
     /// Whether nobody has a reason to return: its `known_turns` end the game and no seat owes a final hash, or it
@@ -64,7 +67,8 @@ impl Room {
     pub fn would_end_with_only(&self, back: SeatSet) -> bool {
         let state = &self.state;
         if self.has_started() {
-            return self.would_finish(state.playing & back) && !self.would_finish(state.playing);
+            return self.would_finish(state.roster.playing & back)
+                && !self.would_finish(state.roster.playing);
         }
         let loading =
             (state.attendance.connected & self.seats_that_may_return()) - state.attendance.ready;
@@ -77,9 +81,9 @@ impl Room {
         let standing = Standing {
             seats: self.spec().seats,
             playing,
-            left: state.left,
+            left: state.roster.left,
             with_outcomes,
-            done: (state.attendance.finished & state.played) | with_outcomes,
+            done: (state.attendance.finished & state.roster.played) | with_outcomes,
             ..Standing::default()
         };
         standing.rules().next().is_some()
@@ -87,7 +91,7 @@ impl Room {
 
     /// Whether one of the first `turns` says that the seat's present occupant has left.
     pub fn has_left_within(&self, seat: Seat, turns: TurnNumber) -> bool {
-        self.state.had_left_before(seat, turns)
+        self.state.roster.had_left_before(seat, turns)
     }
 
     /// The most turns that any history can have which begins with its `known_turns`.

@@ -25,6 +25,7 @@ mod report_index;
 mod report_log;
 mod results;
 mod room;
+mod roster;
 mod saves;
 mod seating;
 mod sequencer;
@@ -37,7 +38,7 @@ mod withdrawals;
 
 pub use announcements::Announcement;
 pub use endings::{END_RULES, EndRule, EndWait};
-pub use heritage::{Heritage, HeritageError, LogReader};
+pub use heritage::{Heritage, HeritageError, LogReader, players_at};
 pub use officials::{Order, OrderError, Vacancy};
 pub use postmortems::{EvidenceId, EvidenceKind};
 pub use progress::Whereabouts;

@@ -118,18 +118,17 @@ pub(crate) enum ImposedPause {
 pub(crate) struct Officials {
     /// The pause that is under way, or that the next turn will begin.
     pub pause: Option<ImposedPause>,
-    pub removed: SeatSet,
     /// How many orders to pause or resume there have been, even if they changed nothing.
     pub pause_orders: u32,
     /// The limit that the last of those gave, if it was to pause.
     pub last_limit_s: Option<u32>,
     /// How many there had been before the orders that were all the same as the last.
     pub orders_before_last_run: u32,
-    pass_generations: PerSeat<PassGeneration>,
+    pub pass_generations: PerSeat<PassGeneration>,
     /// For each seat, the token of its last reissue, or the key of an assignment since.
     pub reissue_tokens: PerSeat<u64>,
     /// For each seat, how much of its `disconnect_pause_s` is used up.
-    waited_for_ms: PerSeat<u32>,
+    pub waited_for_ms: PerSeat<u32>,
 }
 
 impl Officials {
@@ -149,7 +148,6 @@ impl Officials {
     pub fn hand_over(&mut self, seat: Seat, key: u64) {
         self.pass_generations[seat].0 = self.pass_generations[seat].0.saturating_add(1);
         (self.reissue_tokens[seat], self.waited_for_ms[seat]) = (key, 0);
-        self.removed.remove(seat);
     }
 
     pub fn has_paused(&self) -> bool {

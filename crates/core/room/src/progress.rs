@@ -23,12 +23,12 @@ impl Room {
     }
 
     pub fn is_in_play(&self, seat: Seat) -> bool {
-        self.state.playing.contains(seat)
+        self.state.roster.playing.contains(seat)
     }
 
     /// The id of the seat's present player.
     pub fn player(&self, seat: Seat) -> Option<&str> {
-        self.state.results.players.get(&seat).map(String::as_str)
+        self.state.roster.players.get(&seat).map(String::as_str)
     }
 
     /// The newest turn for which the seat has reported a hash.
@@ -41,9 +41,11 @@ impl Room {
         if matches!(state.phase, Phase::Loading | Phase::Waiting) {
             return Whereabouts::default();
         }
-        let out =
-            state.left | attendance.leaving | attendance.finished | state.seats_with_outcomes();
-        let expected = (state.played & attendance.seen) - out - state.officials.removed;
+        let out = state.roster.left
+            | attendance.leaving
+            | attendance.finished
+            | state.seats_with_outcomes();
+        let expected = (state.roster.played & attendance.seen) - out - state.roster.removed;
         let awaited = match state.officials.pause {
             Some(ImposedPause::Disconnection(seats)) => seats,
             _ => SeatSet::EMPTY,
@@ -51,14 +53,14 @@ impl Room {
         Whereabouts {
             expected,
             missing: expected - attendance.connected,
-            dropped: expected & state.dropped,
+            dropped: expected & state.roster.dropped,
             awaited: expected & awaited,
         }
     }
 
     /// The seats that are expected, and have [unreported turns](Room::unreported_turns).
     pub fn seats_with_overdue_hashes(&self) -> impl Iterator<Item = Seat> {
-        let late = self.state.playing.iter().filter(|&seat| self.unreported_turns(seat) > 0);
+        let late = self.state.roster.playing.iter().filter(|&seat| self.unreported_turns(seat) > 0);
         late.filter(|&seat| self.whereabouts().expected.contains(seat))
     }
 

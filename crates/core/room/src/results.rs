@@ -1,9 +1,7 @@
 //! The saved facts behind a match's result, and the rule for whether its seats agree.
 
-use crate::players::Players;
 use crate::state::MatchState;
 use ironfield_protocol::api::Phase;
-use ironfield_protocol::format::Since;
 use ironfield_protocol::limits::REPORT_DELAY_TURNS_MAX;
 use ironfield_protocol::turn::EndReason;
 use ironfield_protocol::{
@@ -12,23 +10,20 @@ use ironfield_protocol::{
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// Who played, when, and what each seat said that the outcome was.
+/// When the match was played, and what each seat said that the outcome was.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Results {
     pub created_unix_s: Option<u64>,
     pub started_unix_s: Option<u64>,
     pub ended_unix_s: Option<u64>,
-    pub players: Players,
     pub outcomes: BTreeMap<Seat, GivenOutcome>,
     /// How many turns the match had when each seat was last reissued.
     pub reissued_at: BTreeMap<Seat, TurnNumber>,
     /// The seats that had finished when the match came to `Ending`.
     pub finished_in_play: SeatSet,
     /// Whether the match ended in format 3 or later. An older one keeps the remarks and the agreement that it had.
-    #[serde(default, with = "Since::<3>")]
     pub shows_digests: bool,
     /// Whether a hash report could not be compared with all the others, so that a divergence may have no flag.
-    #[serde(default, with = "Since::<4>")]
     pub has_unjudged_reports: bool,
 }
 
@@ -69,17 +64,7 @@ impl MatchState {
     /// The result so far, of a match that has `seats` seats.
     pub fn result(&self, seats: u8, outvoted_in_format_1: SeatSet) -> MatchResult {
         let no_shows = self.no_shows(seats);
-        let seat_result = |seat| SeatResult {
-            player: self.results.players.get(&seat).cloned(),
-            no_show: no_shows.contains(seat),
-            finished: self.attendance.finished.contains(seat),
-            outcome: self.results.outcomes.get(&seat).map(|given| given.outcome.clone()),
-            removed: self.officials.removed.contains(seat),
-            pass_generation: self.officials.pass_generation(seat),
-            turns_at_outcome: self.results.outcomes.get(&seat).map(|given| given.turns),
-            open: self.seating.open.contains(seat),
-            occupants: self.occupants(seat),
-        };
+        let seat_result = |seat| self.seat_result(seat, no_shows.contains(seat));
         MatchResult {
             agreement: (self.phase == Phase::Ended)
                 .then(|| self.agreement(no_shows, outvoted_in_format_1)),
@@ -87,6 +72,20 @@ impl MatchState {
             started_unix_s: self.results.started_unix_s,
             ended_unix_s: self.results.ended_unix_s,
             seats: SeatSet::all(seats).iter().map(seat_result).collect(),
+        }
+    }
+
+    pub fn seat_result(&self, seat: Seat, no_show: bool) -> SeatResult {
+        SeatResult {
+            player: self.roster.players.get(&seat).cloned(),
+            no_show,
+            finished: self.attendance.finished.contains(seat),
+            outcome: self.results.outcomes.get(&seat).map(|given| given.outcome.clone()),
+            removed: self.roster.removed.contains(seat),
+            pass_generation: self.officials.pass_generation(seat),
+            turns_at_outcome: self.results.outcomes.get(&seat).map(|given| given.turns),
+            open: self.roster.open.contains(seat),
+            occupants: self.roster.occupants(seat, no_show),
         }
     }
 
@@ -111,7 +110,7 @@ impl MatchState {
             !self.came_after(*seat, won.turn)
                 && self.results.reissued_at.get(seat) <= Some(&won.turn)
         };
-        SeatSet::all(seats) - self.seating.open - won.seats.iter().filter(is_same_player).collect()
+        SeatSet::all(seats) - self.roster.open - won.seats.iter().filter(is_same_player).collect()
     }
 
     /// The seats whose player has had time to come and has never been in play, in a match that has started.
@@ -125,13 +124,17 @@ impl MatchState {
             && self.seats_with_outcomes().is_empty();
         let is_early =
             turns < self.seating.start_due && (self.seating.is_start_due_firm || was_given_up);
-        let due = if is_early { self.left } else { SeatSet::all(seats) };
-        due - self.played - self.seating.open - self.seating.due_after(turns)
+        let due = if is_early { self.roster.left } else { SeatSet::all(seats) };
+        due - self.roster.played - self.roster.open - self.seating.due_after(turns)
+    }
+
+    pub fn is_no_show(&self, seat: Seat) -> bool {
+        self.no_shows(seat.0.saturating_add(1)).contains(seat)
     }
 
     /// The seats whose outcome counts, because they have been in play.
     pub fn seats_with_outcomes(&self) -> SeatSet {
-        self.results.outcomes.keys().copied().collect::<SeatSet>() & self.played
+        self.results.outcomes.keys().copied().collect::<SeatSet>() & self.roster.played
     }
 
     /// The seats whose outcome cannot rest on the turns after `Ending`, in which nobody could play. Nor
@@ -147,7 +150,7 @@ impl MatchState {
     }
 
     fn never_played(&self, no_shows: SeatSet) -> SeatSet {
-        no_shows - self.seating.with_former_occupants()
+        no_shows.iter().filter(|&seat| !self.roster.has_former_occupant(seat)).collect()
     }
 
     /// Whether a player who has since been replaced was outvoted, or one who is not due yet gives another outcome.
@@ -161,15 +164,16 @@ impl MatchState {
     fn agreement(&self, no_shows: SeatSet, outvoted_in_format_1: SeatSet) -> Agreement {
         let with_outcomes = self.seats_with_outcomes();
         let outcomes = with_outcomes.iter().map(|seat| &self.results.outcomes[&seat].outcome);
-        let hashes = self.final_hashes.iter().filter(|(seat, _)| self.played.contains(*seat));
+        let hashes =
+            self.final_hashes.iter().filter(|(seat, _)| self.roster.played.contains(*seat));
         let timely = self.seats_with_timely_outcomes();
         // A seat that had finished lost nothing by the end, and could as well have left.
         let content = timely | (with_outcomes & self.results.finished_in_play);
         if differ(outcomes) || differ(hashes.map(|(_, hash)| hash)) {
             Agreement::Disagreed
-        } else if !self.officials.removed.covers(no_shows) {
+        } else if !self.roster.removed.covers(no_shows) {
             Agreement::NoShow
-        } else if !(self.outvoted() & self.played).is_empty()
+        } else if !(self.outvoted() & self.roster.played).is_empty()
             || !self.never_played(no_shows).covers(outvoted_in_format_1)
         {
             // Otherwise a majority could forge a world, and have the others reload it and agree.
@@ -177,7 +181,7 @@ impl MatchState {
         } else if self.results.shows_digests && self.has_disputer_out_of_play(no_shows) {
             Agreement::Disagreed
         } else if timely.len() >= 2
-            && content.covers(self.playing)
+            && content.covers(self.roster.playing)
             && !self.results.has_unjudged_reports
         {
             Agreement::Agreed

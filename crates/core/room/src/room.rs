@@ -5,10 +5,11 @@ use crate::announcements::Announcement;
 use crate::officials::{ImposedPause, Order, OrderError};
 use crate::record::Note;
 use crate::report_log::ReportLog;
+use crate::roster::{MatchStateInFormat3, Roster};
 use crate::state::MatchState;
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::api::{PauseCause, Phase, RoomStatus, SeatStatus};
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, Retyped};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, TURN_BYTES_MAX};
 use ironfield_protocol::registration::{Policy, Registration};
@@ -53,6 +54,7 @@ pub enum PreloadError {
 pub struct Room {
     #[serde(deserialize_with = "checked_spec")]
     spec: MatchSpec,
+    #[serde(with = "Retyped::<4, MatchStateInFormat3>")]
     pub(crate) state: MatchState,
     pub(crate) report_log: ReportLog,
     divergences: Vec<Divergence>,
@@ -93,20 +95,15 @@ impl Room {
 
     /// Records a new match's players and policy, and when it was created.
     pub fn register(&mut self, registration: Registration, created_unix_s: Option<u64>) {
-        let seats = SeatSet::all(self.spec.seats).iter();
-        self.state.seating.open = registration.open_seats();
-        self.state.results.players =
-            seats.zip(registration.players).filter(|(_, id)| !id.is_empty()).collect();
         self.state.results.created_unix_s = created_unix_s;
         self.state.policy = registration.policy;
         self.state.saves.parent = registration.parent;
-        self.state.saves.inherited = registration.inherited;
-        self.state.officials.removed = registration.removed;
+        self.state.roster = Roster::new(registration);
     }
 
     /// Whether the match has, or is about to have, a turn with an announcement.
     pub fn has_announcements(&self) -> bool {
-        !self.state.seating.open.is_empty() || !self.state.announcements.is_empty()
+        !self.state.roster.open.is_empty() || !self.state.announcements.is_empty()
     }
 
     /// The turn of the saved announcement with this key. If it has assigned a `seat`, that must still be so.
@@ -115,7 +112,7 @@ impl Room {
         let last_key = |seat| {
             self.state.seating.assignment_key(seat).unwrap_or(officials.reissue_tokens[seat])
         };
-        let stands = |seat| last_key(seat) == key && !officials.removed.contains(seat);
+        let stands = |seat| last_key(seat) == key && !self.state.roster.removed.contains(seat);
         self.state
             .announcements
             .turn_of(key)
@@ -126,14 +123,9 @@ impl Room {
     /// Adds the next turn of a recorded log, which a command of this `format` carries. On an error nothing changes.
     pub fn preload(&mut self, bytes: &[u8], format: Format) -> Result<(), PreloadError> {
         self.check_recorded(bytes)?;
-        let open = self.state.seating.open;
         self.add_turn(bytes, format).map_err(|_| PreloadError::Malformed(self.state.turns))?;
         // The starts and pauses in the log are history. They must not start this match.
         self.state.phase = Phase::Loading;
-        // Nor may its assignments fill a seat that this match leaves open.
-        if format >= Format(3) {
-            self.state.seating.open = open;
-        }
         // Its flags are about other players.
         self.divergences.clear();
         Ok(())
@@ -183,13 +175,11 @@ impl Room {
     pub fn finish_loading(&mut self) {
         if self.state.phase == Phase::Loading {
             self.state.phase = Phase::Waiting;
-            let officials = &mut self.state.officials;
-            // The first new turn says `Left` for a removed seat, if no recorded one does.
-            self.state.attendance.leaving = officials.removed - self.state.left;
             for seat in SeatSet::all(self.spec.seats).iter() {
                 let first = PassGeneration::first_after(self.state.last_seq[seat]);
-                let revoked = u32::from(officials.removed.contains(seat));
-                officials.revoke_passes_below(seat, PassGeneration(first.0 + revoked));
+                let revoked = u32::from(self.state.roster.removed.contains(seat));
+                self.state.officials.revoke_passes_below(seat, PassGeneration(first.0 + revoked));
+                self.state.saves.first_passes.extend(self.state.roster.ledger().map(|_| first));
             }
             self.state.inherit_seats();
         }
@@ -303,12 +293,7 @@ impl Room {
 
     /// The ids of all who have had a seat.
     pub fn players(&self) -> impl Iterator<Item = &str> + Clone {
-        self.state
-            .results
-            .players
-            .values()
-            .chain(self.state.seating.former_players())
-            .map(String::as_str)
+        self.state.roster.all_players().map(String::as_str)
     }
 
     pub fn created_unix_s(&self) -> Option<u64> {
@@ -346,7 +331,7 @@ impl Room {
     pub fn is_last_reissue(&self, order: &Order) -> bool {
         let Order::Reissue { seat, generation, token, .. } = *order else { return false };
         seat.0 < self.spec.seats
-            && !(self.state.attendance.leaving | self.state.left).contains(seat)
+            && !(self.state.attendance.leaving | self.state.roster.left).contains(seat)
             && self.state.officials.is_last_reissue(seat, generation, token)
     }
 
@@ -407,6 +392,8 @@ impl Room {
             remarks: state.remarks(self.spec.seats),
             needs_version_2: self.spec.is_large() || self.has_announcements(),
             postmortems: state.postmortems.as_ref().map_or(Vec::new(), |it| it.all.clone()),
+            first_passes: state.saves.first_passes.clone(),
+            ledger: state.roster.ledger().cloned(),
         }
     }
 }
@@ -420,7 +407,8 @@ mod tests {
     /// The agreement of three seats that give one outcome, after flags with these minorities and no postmortem.
     fn agreement_after(minorities: &[u8]) -> Option<Agreement> {
         let mut room = Room::new(MatchSpec { seats: 3, ..MatchSpec::default() }, false);
-        (room.state.phase, room.state.played) = (Phase::Ended, SeatSet::all(3));
+        room.state.event(&Event::Started { present: SeatSet::all(3) }, Format(1));
+        room.state.phase = Phase::Ended;
         let given = |seat| (seat, GivenOutcome::new(Default::default(), 0, None));
         room.state.results.outcomes = SeatSet::all(3).iter().map(given).collect();
         let flag =

@@ -4,16 +4,13 @@
 //! so a fork takes over its backing too, and withdraws it by the same rules as its parent would have.
 
 use crate::Room;
-use crate::results::GivenOutcome;
 use crate::state::MatchState;
 use crate::withdrawals::Backing;
 use ironfield_protocol::api::{ArchivedSnapshot, Relative};
 use ironfield_protocol::client::SnapshotClaim;
-use ironfield_protocol::format::{Format, Since};
-use ironfield_protocol::registration::InheritedSeat;
-use ironfield_protocol::{Link, MatchSpec, Seat, SeatSet, TurnNumber};
+use ironfield_protocol::format::Format;
+use ironfield_protocol::{Link, MatchSpec, PassGeneration, SeatSet, TurnNumber};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 
 /// The most archived snapshots that a match remembers.
 const ARCHIVED_MAX: usize = 32;
@@ -24,15 +21,11 @@ pub(crate) struct Saves {
     pub suspended_at: Option<TurnNumber>,
     pub parent: Option<Relative>,
     /// The snapshots whose bytes are in the archive, oldest first. Some may have been withdrawn since.
-    archived: Vec<(SnapshotClaim, Link)>,
+    pub archived: Vec<(SnapshotClaim, Link)>,
     /// The seats that disputed the parent's snapshot of this turn, if any did.
-    dissent: Option<Box<(TurnNumber, SeatSet)>>,
-    /// What the seats take over once the recorded turns are loaded.
-    #[serde(default, with = "Since::<3>")]
-    pub inherited: BTreeMap<Seat, InheritedSeat>,
-    /// The seats whose players left the parent after the last of those turns.
-    #[serde(default, with = "Since::<3>")]
-    pub departed: SeatSet,
+    pub dissent: Option<Box<(TurnNumber, SeatSet)>>,
+    /// The generation of each seat's first pass, in a match that was given a ledger with its recorded turns.
+    pub first_passes: Vec<PassGeneration>,
 }
 
 impl Saves {
@@ -72,26 +65,6 @@ impl MatchState {
     /// Whether a command would come too late for the match, and for its fork.
     pub fn is_closed_to_officials(&self) -> bool {
         self.ending.is_some() || self.saves.suspended_at.is_some()
-    }
-
-    /// Gives the seats what they inherit, now that the recorded turns are loaded.
-    pub fn inherit_seats(&mut self) {
-        for (seat, inherited) in std::mem::take(&mut self.saves.inherited) {
-            let InheritedSeat { player, occupants, has_departed, has_finished, outcome } =
-                inherited;
-            self.results.players.extend(player.map(|id| (seat, id)));
-            self.seating.inherit(seat, occupants);
-            if has_departed {
-                self.saves.departed.insert(seat);
-                self.attendance.leaving.insert(seat);
-            }
-            if has_finished {
-                self.attendance.finished.insert(seat);
-            }
-            if let Some((outcome, turns)) = outcome {
-                self.results.outcomes.insert(seat, GivenOutcome::new(outcome, turns, None));
-            }
-        }
     }
 
     /// The archived snapshots that still have their backing, oldest first.

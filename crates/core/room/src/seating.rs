@@ -1,4 +1,4 @@
-//! Which seats are open, and who has had those that changed hands.
+//! What an assignment or a substitution does to a seat. The [roster](crate::roster) keeps who has had it.
 //!
 //! An assignment draws a line at one turn. Whatever the seat says of earlier turns is its former
 //! occupant's, and stands: its hashes, its flags and its backing of snapshots. The new occupant has no
@@ -8,20 +8,16 @@ mod handover;
 
 pub(crate) use handover::Handover;
 
-use crate::announcements::{ASSIGNMENTS_MAX, Announcement, Waiting};
+use crate::announcements::{Announcement, Waiting};
 use crate::state::MatchState;
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::format::{Format, Since};
 use ironfield_protocol::limits::WINDOW_INPUTS;
 use ironfield_protocol::turn::Divergence;
 use ironfield_protocol::upstream::Withdrawal;
-use ironfield_protocol::{Exit, InputSeq, Occupant, PassGeneration, Seat, SeatSet, TurnNumber};
+use ironfield_protocol::{InputSeq, PassGeneration, Seat, SeatSet, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-
-/// The most substitutes that a result lists. Each further one takes the place of the one before.
-const SUBSTITUTES_LISTED: u32 = 500;
-const CHANGES_LISTED: usize = (ASSIGNMENTS_MAX + SUBSTITUTES_LISTED) as usize;
 
 /// How many input numbers each pass of an assigned seat may skip. That is enough to reconnect 1,000 times in one pause.
 const NUMBERS_TO_SKIP: u32 = 1 << 19;
@@ -32,33 +28,23 @@ pub(crate) type NewGames = BTreeMap<Seat, TurnNumber>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Seating {
-    /// The seats that have never had a player.
-    pub open: SeatSet,
     /// Whether the backend has said to start without waiting for anybody.
     pub is_start_ordered: bool,
     /// The turn at which `start_timeout_s` would then have run out.
     pub start_due: TurnNumber,
     /// The last assignment of each seat, if only in a recorded log.
-    tenures: BTreeMap<Seat, Tenure>,
-    /// The occupants of each seat that has changed hands. Only the `from_turn` of the last is kept up to date.
-    occupants: BTreeMap<Seat, Vec<Occupant>>,
-    substitutes: u32,
-    /// How a player had gone, whose seat was then removed so as to discard its outcome.
-    exits: BTreeMap<Seat, Exit>,
+    pub tenures: BTreeMap<Seat, Tenure>,
     /// The last reissue of each former occupant.
     pub former_reissues: Vec<(Seat, TurnNumber)>,
-    #[serde(default, with = "Since::<3>")]
     pub new_games: NewGames,
     /// Whether `start_due` holds however the match ends. An order of an earlier format did not say so.
-    #[serde(default, with = "Since::<3>")]
     pub is_start_due_firm: bool,
     /// One more than the number of turns when each seat last showed signs of two games.
-    #[serde(default, with = "Since::<3>")]
     pub two_games: BTreeMap<Seat, TurnNumber>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Tenure {
+pub(crate) struct Tenure {
     /// The turn that holds `Assigned`.
     from: TurnNumber,
     /// The turn by which the player must have come, if that is after the start.
@@ -76,14 +62,6 @@ struct Tenure {
 }
 
 impl Seating {
-    pub fn former_players(&self) -> impl Iterator<Item = &String> + Clone {
-        self.occupants.values().flatten().flat_map(|occupant| &occupant.player)
-    }
-
-    pub fn with_former_occupants(&self) -> SeatSet {
-        self.occupants.iter().filter(|(_, all)| all.len() > 1).map(|(&seat, _)| seat).collect()
-    }
-
     pub fn assignment_key(&self, seat: Seat) -> Option<u64> {
         self.tenures.get(&seat)?.key
     }
@@ -121,29 +99,6 @@ impl Seating {
         }
     }
 
-    /// Takes over those who had the seat in a recorded log.
-    pub fn inherit(&mut self, seat: Seat, occupants: Vec<Occupant>) {
-        let Some(last) = occupants.last() else { return };
-        self.exits.extend(last.exit.map(|exit| (seat, exit)));
-        self.occupants.insert(seat, occupants);
-        self.forget_oldest_changes();
-    }
-
-    /// Makes inherited occupants give way, so that a result lists no more than one match alone can have had.
-    fn forget_oldest_changes(&mut self) {
-        let mut changes =
-            Vec::from_iter(self.occupants.values().flatten().flat_map(|it| it.from_turn));
-        let Some(excess) = changes.len().checked_sub(CHANGES_LISTED + 1) else { return };
-        let forgotten = Some(*changes.select_nth_unstable(excess).1);
-        self.occupants.retain(|_, all| {
-            if let Some(last) = all.iter().rposition(|it| it.from_turn <= forgotten) {
-                all.drain(..last);
-                all[0].from_turn = None;
-            }
-            all.iter().any(|it| it.from_turn.is_some())
-        });
-    }
-
     pub fn earlier_input_bytes(&self, seat: Seat) -> u32 {
         self.tenures.get(&seat).map_or(0, |it| it.earlier_input_bytes)
     }
@@ -158,12 +113,12 @@ impl Seating {
 impl MatchState {
     /// The seats that can be assigned.
     pub fn vacant(&self) -> SeatSet {
-        self.seating.open | self.left | self.attendance.leaving | self.dropped_here()
+        self.roster.open | self.roster.left | self.attendance.leaving | self.dropped_here()
     }
 
     /// Until the match starts, `dropped` is as a recorded log has left it.
     pub fn dropped_here(&self) -> SeatSet {
-        if self.phase == Phase::Waiting { SeatSet::EMPTY } else { self.dropped }
+        if self.phase == Phase::Waiting { SeatSet::EMPTY } else { self.roster.dropped }
     }
 
     /// Whether the seat was somebody else's at `turn`.
@@ -201,27 +156,11 @@ impl MatchState {
         format: Format,
     ) {
         let leaver =
-            announcement.seat().filter(|&it| !(self.left | self.seating.open).contains(it));
+            announcement.seat().filter(|&it| !(self.roster.left | self.roster.open).contains(it));
         if let Announcement::Assignment { seat, player, .. } = &announcement {
             self.assign(*seat, player.clone(), key, grace, format);
         }
         self.announcements.add(key, self.turns, Waiting { announcement, leaver });
-    }
-
-    /// How the player of a vacant seat has lost it.
-    fn exit(&self, seat: Seat) -> Exit {
-        if self.officials.removed.contains(seat) {
-            Exit::Removed
-        } else if (self.left | self.attendance.leaving).contains(seat) {
-            Exit::Left
-        } else {
-            Exit::Dropped
-        }
-    }
-
-    /// Keeps the removal that follows from excusing a player who has gone already.
-    pub fn settle_exit(&mut self, seat: Seat) {
-        self.seating.exits.insert(seat, self.exit(seat));
     }
 
     /// Hands the seat over at once, though a pause may hold back the turn that says so.
@@ -233,8 +172,7 @@ impl MatchState {
         grace: TurnNumber,
         format: Format,
     ) {
-        let exit = self.seating.exits.remove(&seat).unwrap_or(self.exit(seat));
-        self.list_next_occupant(seat, exit);
+        self.list_newcomer(seat, player, format);
         let has_started = self.phase != Phase::Waiting;
         if !has_started {
             self.waited_ms = 0;
@@ -253,17 +191,6 @@ impl MatchState {
         };
         self.seating.tenures.insert(seat, tenure);
         self.hand_over(seat, Handover::Assignment { key });
-        self.results.players.extend(player.map(|newcomer| (seat, newcomer)));
-    }
-
-    /// Forgets what the turns have said of the seat's former occupant.
-    pub fn clear_seat(&mut self, seat: Seat) {
-        let MatchState { playing, played, dropped, left, seating, .. } = self;
-        for seats in [playing, played, dropped, left, &mut seating.open] {
-            seats.remove(seat);
-        }
-        self.left_at.retain(|&(leaver, _)| leaver != seat);
-        self.was_last_exit_chosen = false;
     }
 
     /// Notes that the seat is about to be reissued to another player.
@@ -272,38 +199,6 @@ impl MatchState {
             self.waited_ms = 0;
         }
         self.seating.tenures.entry(seat).and_modify(|it| it.key = None);
-        if self.seating.substitutes < SUBSTITUTES_LISTED {
-            self.seating.substitutes += 1;
-            self.list_next_occupant(seat, Exit::Substituted);
-        }
-    }
-
-    fn list_next_occupant(&mut self, seat: Seat, exit: Exit) {
-        let former = Occupant { exit: Some(exit), ..self.present_occupant(seat) };
-        let occupants = self.seating.occupants.entry(seat).or_default();
-        occupants.pop();
-        occupants.extend((!self.seating.open.contains(seat)).then_some(former));
-        occupants.push(Occupant { from_turn: Some(self.turns), ..Occupant::default() });
-        self.seating.forget_oldest_changes();
-    }
-
-    fn present_occupant(&self, seat: Seat) -> Occupant {
-        let listed = self.seating.occupants.get(&seat).and_then(|all| all.last());
-        Occupant {
-            player: self.results.players.get(&seat).cloned(),
-            from_turn: listed.and_then(|it| it.from_turn),
-            exit: None,
-            no_show: self.no_shows(seat.0.saturating_add(1)).contains(seat),
-        }
-    }
-
-    /// Everybody who has had the seat, or nobody if it has never changed hands and its player's exit is not settled.
-    pub fn occupants(&self, seat: Seat) -> Vec<Occupant> {
-        let mut occupants = self.seating.occupants.get(&seat).cloned().unwrap_or_default();
-        let exit = self.seating.exits.get(&seat).copied();
-        if occupants.pop().is_some() || exit.is_some() {
-            occupants.push(Occupant { exit, ..self.present_occupant(seat) });
-        }
-        occupants
+        self.list_substitute(seat, format);
     }
 }

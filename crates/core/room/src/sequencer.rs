@@ -221,7 +221,7 @@ impl Sequencer {
     /// to use.
     pub fn act_by_standby(&mut self, seat: Seat, action: Action) {
         let state = &self.record.state;
-        if !state.playing.contains(seat)
+        if !state.roster.playing.contains(seat)
             || state.phase == Phase::Ended
             || !self.detector.admits_copy(seat)
         {
@@ -250,8 +250,8 @@ impl Sequencer {
         if depth == Depth::Entry {
             let state = &self.record.state;
             prefetch::value(&state.phase);
-            prefetch::value(&state.playing);
-            prefetch::value(&state.left);
+            prefetch::value(&state.roster.playing);
+            prefetch::value(&state.roster.left);
             prefetch::value(&state.ending);
             self.lifecycle.prefetch_act();
         }
@@ -292,8 +292,8 @@ impl Sequencer {
             // A seat that has left may still watch, but it has no say about the turns after that. Nor has a
             // new occupant about those before it came.
             Action::Report { turn, .. } | Action::Vouch(SnapshotClaim { turn, .. })
-                if state.had_left_before(seat, turn) || state.came_after(seat, turn) => {}
-            Action::Finish if state.left.contains(seat) => {}
+                if state.roster.had_left_before(seat, turn) || state.came_after(seat, turn) => {}
+            Action::Finish if state.roster.left.contains(seat) => {}
             Action::Report { turn, hash } => self.detector.receive(seat, turn, hash, state.turns),
             Action::Vouch(claim) => self.vouch(seat, claim),
             Action::Upload { turn, packed_len, offset, bytes } => {
@@ -328,7 +328,7 @@ impl Sequencer {
         played: Option<TurnNumber>,
     ) {
         let state = &self.record.state;
-        if !(self.lifecycle.attached() - state.left).contains(seat)
+        if !(self.lifecycle.attached() - state.roster.left).contains(seat)
             || state.phase == Phase::Ended
             || outcome.len() > OUTCOME_BYTES_MAX
         {
@@ -424,7 +424,7 @@ impl Sequencer {
         let announced_bytes = std::mem::take(&mut self.record.announced_bytes);
         self.record.finish(&self.spec, out, |turn, state| {
             if took_inputs {
-                let playing = state.playing;
+                let playing = state.roster.playing;
                 let must_wait = |seat| !playing.contains(seat) || self.detector.has_backlog(seat);
                 self.inputs.take(turn, state, announced_bytes, must_wait);
             }
@@ -454,7 +454,11 @@ impl Sequencer {
     /// stays to the end, which is near.
     pub fn departed(&self) -> SeatSet {
         let state = &self.record.state;
-        if state.ending.is_some() { state.left } else { state.left | state.attendance.leaving }
+        if state.ending.is_some() {
+            state.roster.left
+        } else {
+            state.roster.left | state.attendance.leaving
+        }
     }
 
     /// Dates the start or the end of play, in a match that has just left phase `before`.
@@ -483,7 +487,7 @@ impl Sequencer {
     fn close_snapshot_votes(&mut self) {
         while !self.all_votes_closed {
             let state = &self.record.state;
-            let electorate = SeatSet::all(self.spec.seats) - state.left - state.seating.open;
+            let electorate = SeatSet::all(self.spec.seats) - state.roster.left - state.roster.open;
             let mut open = state.snapshot_votes.iter().filter(|vote| !vote.is_closed()).peekable();
             self.all_votes_closed = open.peek().is_none();
             let complete = open.find(|vote| {

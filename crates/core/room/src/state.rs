@@ -7,13 +7,15 @@ use crate::officials::Officials;
 use crate::postmortems::Postmortems;
 use crate::record::{LeagueNote, Note, ReportEntry};
 use crate::results::{GivenOutcome, Results};
+use crate::roster::Roster;
 use crate::saves::Saves;
 use crate::seating::{Handover, Seating};
 use crate::size;
 use crate::snapshot_vote::SnapshotVotes;
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::api::{Phase, Presence};
-use ironfield_protocol::format::{Format, Since};
+use ironfield_protocol::format::Format;
+use ironfield_protocol::ledger::SeatChange;
 use ironfield_protocol::registration::Policy;
 use ironfield_protocol::turn::{EndReason, Event, Input};
 use ironfield_protocol::upstream::Epoch;
@@ -65,14 +67,7 @@ pub(crate) struct MatchState {
     /// For each seat, the newest turn that it has reported a hash for.
     pub reported: PerSeat<Option<TurnNumber>>,
     pub attendance: Attendance,
-    /// The seats that are in play, according to the turns so far.
-    pub playing: SeatSet,
-    /// The seats that have been in play at some time.
-    pub played: SeatSet,
-    pub dropped: SeatSet,
-    pub left: SeatSet,
-    /// Whether the last seat to go out of play left, and was neither dropped nor removed.
-    pub was_last_exit_chosen: bool,
+    pub roster: Roster,
     pub lagging: SeatSet,
     pub pause_asked: SeatSet,
     /// The time spent waiting for the match to start.
@@ -81,8 +76,6 @@ pub(crate) struct MatchState {
     pub paused_ms: u32,
     /// The turn that holds `Ending`, and the reason that it gives.
     pub ending: Option<(TurnNumber, EndReason)>,
-    /// The turn that holds `Left`, for each seat in `left`.
-    pub left_at: Vec<(Seat, TurnNumber)>,
     /// Each seat's hash after the turn that holds `Ending`, in the order of the seats.
     pub final_hashes: Vec<(Seat, StateHash)>,
     /// For each seat, the last input number that a connection was told to start from.
@@ -96,19 +89,13 @@ pub(crate) struct MatchState {
     /// The turn that last dropped each seat or started without it, unless an official has paused since.
     pub absent_at: PerSeat<Option<TurnNumber>>,
     /// The turn that last held `Joined` for each seat.
-    #[serde(default, with = "Since::<2>")]
     pub joined_at: BTreeMap<Seat, TurnNumber>,
     /// The latest login of each seat's present player.
-    #[serde(default, with = "Since::<2>")]
     pub logins: BTreeMap<Seat, InputSeq>,
-    #[serde(default, with = "Since::<2>")]
     pub saves: Saves,
-    #[serde(default, with = "Since::<2>")]
     pub seating: Seating,
-    #[serde(default, with = "Since::<2>")]
     pub announcements: Announcements,
     /// Most matches have no divergence, and so need no space for this.
-    #[serde(default, with = "Since::<2>")]
     pub postmortems: Option<Box<Postmortems>>,
 }
 
@@ -123,17 +110,12 @@ impl MatchState {
             input_bytes: PerSeat::default(),
             reported: PerSeat::default(),
             attendance: Attendance::default(),
-            playing: SeatSet::EMPTY,
-            played: SeatSet::EMPTY,
-            dropped: SeatSet::EMPTY,
-            left: SeatSet::EMPTY,
-            was_last_exit_chosen: false,
+            roster: Roster::default(),
             lagging: SeatSet::EMPTY,
             pause_asked: SeatSet::EMPTY,
             waited_ms: 0,
             paused_ms: 0,
             ending: None,
-            left_at: Vec::new(),
             final_hashes: Vec::new(),
             first_seq: PerSeat::default(),
             epochs: BTreeMap::new(),
@@ -167,7 +149,12 @@ impl MatchState {
             }
             Note::Vouched(seat, claim) => self.snapshot_votes.vouch(seat, claim),
             Note::SnapshotVoteClosed(turn) => self.snapshot_votes.close(turn),
-            Note::Attendance(attendance) => self.attendance = *attendance,
+            Note::Attendance(attendance) => {
+                let (before, now) =
+                    (std::mem::replace(&mut self.attendance, *attendance), *attendance);
+                let news = (now.leaving - before.leaving) | (now.finished - before.finished);
+                news.iter().for_each(|seat| self.note_leaver(seat, format));
+            }
             Note::Idled { ms } if self.officials.pause.is_some() => self.officials.spend_pause(ms),
             Note::Idled { ms } if self.phase == Phase::Paused => {
                 self.paused_ms = self.paused_ms.saturating_add(ms);
@@ -175,7 +162,7 @@ impl MatchState {
             Note::Idled { ms } => self.waited_ms = self.waited_ms.saturating_add(ms),
             Note::Reported(_) | Note::Uncompared(_) => {}
             Note::League(note) => {
-                self.league_note(note);
+                self.league_note(note, format);
                 self.await_the_absent_if_ordered();
             }
             Note::Seated(seat, epoch) => _ = self.epochs.insert(seat, epoch),
@@ -191,7 +178,9 @@ impl MatchState {
                 self.seating.start_due = self.turns.saturating_add(time_left);
                 self.seating.is_start_due_firm = format >= Format(3);
             }
-            Note::Vacated(seat) => self.settle_exit(seat),
+            Note::Vacated(seat) => {
+                self.change_seat(seat, SeatChange::HadGone(self.exit(seat)), format)
+            }
             Note::Announced { key, announcement, grace, .. } => {
                 self.announce(key, *announcement, grace, format)
             }
@@ -216,13 +205,14 @@ impl MatchState {
         }
     }
 
-    fn league_note(&mut self, note: LeagueNote) {
+    fn league_note(&mut self, note: LeagueNote, format: Format) {
         let MatchState { officials, results, .. } = self;
         match note {
             LeagueNote::Started { unix_s } => results.started_unix_s = Some(unix_s),
             LeagueNote::Ended { unix_s } => results.ended_unix_s = Some(unix_s),
             LeagueNote::Outcome { seat, outcome, reported } => {
                 results.outcomes.insert(seat, GivenOutcome::new(outcome, self.turns, reported));
+                self.note_leaver(seat, format);
             }
             LeagueNote::PauseOrdered { limit_s } => {
                 if limit_s != officials.last_limit_s {
@@ -236,13 +226,13 @@ impl MatchState {
             LeagueNote::Removed(seat) => {
                 let next = PassGeneration(officials.pass_generation(seat).0.saturating_add(1));
                 officials.revoke_passes_below(seat, next);
-                officials.removed.insert(seat);
+                self.change_seat(seat, SeatChange::Removed, format);
                 self.hand_over(seat, Handover::Removal);
             }
             LeagueNote::Reissued { seat, generation, player, token } => {
                 officials.revoke_passes_below(seat, generation);
                 officials.reissue_tokens[seat] = token;
-                results.players.extend(player.map(|id| (seat, id)));
+                player.into_iter().for_each(|id| self.roster.rename(seat, id));
                 // At the very turn of an assignment it would pass for the former occupant's.
                 if self.turns == 0 || self.seating.held_from(seat) < self.turns {
                     results.reissued_at.insert(seat, self.turns);
@@ -275,37 +265,15 @@ impl MatchState {
 
     /// Applies an event of the turn that is being added in `format`.
     pub fn event(&mut self, event: &Event, format: Format) {
+        self.roster.follow(self.turns, event, format);
         match *event {
-            Event::Started { present } => {
-                (self.phase, self.playing) = (Phase::Playing, present);
-                self.dropped = self.dropped - present;
+            Event::Started { .. } => {
+                self.phase = Phase::Playing;
                 self.input_bytes = PerSeat::default();
                 self.absent_at.values_mut().for_each(|at| *at = Some(self.turns));
-                self.was_last_exit_chosen = false;
-                // Play in a recorded log counts only for the seats that left it, which cannot come.
-                self.played = present | (self.played & self.left);
             }
-            Event::Joined { seat } => {
-                self.playing.insert(seat);
-                self.played.insert(seat);
-                self.dropped.remove(seat);
-            }
-            Event::Left { seat } => {
-                if self.playing.contains(seat) {
-                    self.was_last_exit_chosen = !self.officials.removed.contains(seat);
-                }
-                self.playing.remove(seat);
-                if !self.left.contains(seat) {
-                    self.left_at.push((seat, self.turns));
-                }
-                self.left.insert(seat);
-            }
-            Event::Dropped { seat } => {
-                self.playing.remove(seat);
-                self.dropped.insert(seat);
-                self.absent_at[seat] = Some(self.turns);
-                self.was_last_exit_chosen = false;
-            }
+            Event::Joined { .. } | Event::Left { .. } => {}
+            Event::Dropped { seat } => self.absent_at[seat] = Some(self.turns),
             Event::Lagging { seats } => self.lagging = seats,
             Event::PauseAsked { seats } => self.pause_asked = seats,
             Event::Paused => {
@@ -327,7 +295,6 @@ impl MatchState {
                 self.results.shows_digests = format >= Format(3);
             }
             Event::Assigned { seat, .. } => {
-                self.clear_seat(seat);
                 self.seating.note_assigned(seat, self.turns);
                 self.announcements.note_in_turn();
             }
@@ -345,8 +312,8 @@ impl MatchState {
     /// Completes the turn that is being added.
     pub fn advance(&mut self, link: Link, spec: &MatchSpec, format: Format) {
         if std::mem::take(&mut self.snapshot_due) {
-            let barred = self.left | self.results.players.second_seats(self.left);
-            self.snapshot_votes.open(self.turns, link, self.playing, barred, spec);
+            let barred = self.roster.left | self.roster.players.second_seats(self.roster.left);
+            self.snapshot_votes.open(self.turns, link, self.roster.playing, barred, spec);
             let retired = self.snapshot_votes.withdrawals.retired.iter();
             let loaders = retired.map(|won| self.possible_loaders(won, spec.seats)).collect();
             self.snapshot_votes.withdrawals.trim_retired(loaders, format);
@@ -360,15 +327,10 @@ impl MatchState {
         self.postmortems.as_ref().map_or(SeatSet::EMPTY, |it| it.outvoted)
     }
 
-    /// Whether `seat` left the match in a turn earlier than `turn`.
-    pub fn had_left_before(&self, seat: Seat, turn: TurnNumber) -> bool {
-        self.left.contains(seat) && self.left_at.iter().any(|&(who, at)| who == seat && at < turn)
-    }
-
     pub fn presence(&self, seat: Seat) -> Presence {
         [
-            (self.left, Presence::Left),
-            (self.seating.open, Presence::Open),
+            (self.roster.left, Presence::Left),
+            (self.roster.open, Presence::Open),
             (self.dropped_here() & self.attendance.leaving, Presence::Left),
             (self.dropped_here(), Presence::Dropped),
             (self.attendance.connected, Presence::Connected),

@@ -2,6 +2,7 @@
 
 use super::Format;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use std::marker::PhantomData;
 
 /// Whether a field that format `added_in` introduced is written and read. JSON names its fields, so
 /// it can always carry all of them. Postcard has only their order to go by.
@@ -61,6 +62,36 @@ impl<const N: u8> OptionalSince<N> {
         match is_present(N, from.is_human_readable()) {
             true => T::deserialize(from),
             false => Ok(T::default()),
+        }
+    }
+}
+
+/// For a field whose type changed in format `N`: `#[serde(with = "Retyped::<4, Old>")]`. An earlier format stores it
+/// as an `Old`.
+pub struct Retyped<const N: u8, Old>(PhantomData<Old>);
+
+impl<const N: u8, Old> Retyped<N, Old> {
+    /// Writes the field. Serde calls this.
+    pub fn serialize<T: Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error>
+    where
+        Old: Serialize + for<'a> From<&'a T>,
+    {
+        match is_present(N, to.is_human_readable()) {
+            true => value.serialize(to),
+            false => Old::from(value).serialize(to),
+        }
+    }
+
+    /// Reads the field. Serde calls this.
+    pub fn deserialize<'de, T, D>(from: D) -> Result<T, D::Error>
+    where
+        T: Deserialize<'de>,
+        Old: Deserialize<'de> + Into<T>,
+        D: Deserializer<'de>,
+    {
+        match is_present(N, from.is_human_readable()) {
+            true => T::deserialize(from),
+            false => Old::deserialize(from).map(Old::into),
         }
     }
 }

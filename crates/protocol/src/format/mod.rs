@@ -12,7 +12,7 @@
 mod additions;
 mod stamped;
 
-pub use additions::{Needs, OptionalSince, Since};
+pub use additions::{Needs, OptionalSince, Retyped, Since};
 pub use stamped::Stamped;
 
 use crate::frame;

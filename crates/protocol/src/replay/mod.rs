@@ -14,6 +14,7 @@
 pub mod stream;
 
 use crate::frame::{self, Malformed};
+use crate::ledger::Ledger;
 use crate::limits::TURN_BYTES_MAX;
 use crate::signal::Recipients;
 use crate::turn::Turn;
@@ -147,6 +148,7 @@ pub struct Replay {
     header: Header,
     result: Option<MatchResult>,
     remarks: Remarks,
+    ledger: Option<Ledger>,
     framed: Vec<u8>,
     chain: Chain,
 }
@@ -154,8 +156,8 @@ pub struct Replay {
 impl Replay {
     /// A replay with no turns yet.
     pub fn new(header: Header) -> Replay {
-        let (result, remarks, framed) = Default::default();
-        Replay { chain: Chain::new(&header.spec), header, result, remarks, framed }
+        let (result, remarks, ledger, framed) = Default::default();
+        Replay { chain: Chain::new(&header.spec), header, result, remarks, ledger, framed }
     }
 
     /// Adds the next turn. After an error nothing has changed.
@@ -192,8 +194,8 @@ impl Replay {
         header.spec.check()?;
         let mut replay = Replay::new(header);
         if let Some(bytes) = encoded_result {
-            let (result, remarks) = parse_result(&bytes)?;
-            (replay.result, replay.remarks) = (Some(result), remarks);
+            let (result, remarks, ledger) = parse_result(&bytes)?;
+            (replay.result, replay.remarks, replay.ledger) = (Some(result), remarks, ledger);
         }
         replay.push_framed(body)?;
         Ok(replay)
@@ -207,7 +209,7 @@ impl Replay {
         if codec == Codec::Zstd {
             body = zstd::bulk::compress(&body, ZSTD_LEVEL).expect("the level is a valid one");
         }
-        let result = self.result().map(|result| (result, &self.remarks));
+        let result = self.result().map(|result| (result, &self.remarks, self.ledger.as_ref()));
         let mut file = [Preamble::new(codec, result).to_bytes(), body].concat();
         file.extend_from_slice(blake3::hash(&file).as_bytes());
         file
@@ -223,9 +225,9 @@ impl Replay {
         self.result.as_ref()
     }
 
-    /// Adds the match's result, as from its status, or takes it away.
+    /// Adds the match's result, as from its status, or takes it away. That drops the ledger of the former result.
     pub fn set_result(&mut self, result: Option<MatchResult>) {
-        self.result = result;
+        (self.result, self.ledger) = (result, None);
     }
 
     /// What a referee needs besides the result. A file has it only together with that.
@@ -264,6 +266,9 @@ impl Replay {
     }
 }
 
+/// What a file of version 2 has besides the turns.
+pub type Annex<'a> = (&'a MatchResult, &'a Remarks, Option<&'a Ledger>);
+
 /// Everything in a file that comes before its body.
 struct Preamble {
     codec: Codec,
@@ -271,16 +276,17 @@ struct Preamble {
 }
 
 impl Preamble {
-    fn new(codec: Codec, result: Option<(&MatchResult, &Remarks)>) -> Preamble {
-        let encode = |(result, remarks): (&MatchResult, &Remarks)| {
+    fn new(codec: Codec, result: Option<Annex>) -> Preamble {
+        let encode = |(result, remarks, ledger): Annex| {
             let Remarks { reissued_at, snapshots, unlisted } = remarks;
             let mut bytes = Vec::new();
             frame::put_value(&mut bytes, &(result, reissued_at));
-            // The optional parts that follow the last one in use are left out.
+            // The optional parts that follow the last one in use are left out, and so is a ledger that does not fit.
             let mut len = bytes.len();
             let mut part = |is_used: bool, put: &dyn Fn(&mut Vec<u8>)| {
                 put(&mut bytes);
-                len = if is_used { bytes.len() } else { len };
+                let fits = bytes.len() <= RESULT_BYTES_MAX as usize;
+                len = if is_used && fits { bytes.len() } else { len };
             };
             let occupancies = result.occupancies();
             part(!occupancies.is_empty(), &|out| frame::put_value(out, &occupancies));
@@ -293,6 +299,7 @@ impl Preamble {
                 .as_ref()
                 .map(|it| (&it.runs, it.hashes, it.digests, Recipients(it.vouchers)));
             part(unlisted.is_some(), &|out| frame::put_value(out, &unlisted));
+            part(ledger.is_some(), &|out| frame::put_value(out, &ledger));
             bytes.truncate(len);
             bytes
         };
@@ -336,7 +343,7 @@ impl Preamble {
 }
 
 /// All but the result may be absent. Bytes that follow the known parts are ignored, so that a later version can add more.
-fn parse_result(mut bytes: &[u8]) -> Result<(MatchResult, Remarks), ReplayError> {
+fn parse_result(mut bytes: &[u8]) -> Result<(MatchResult, Remarks, Option<Ledger>), ReplayError> {
     let mut result: MatchResult = frame::take_value(&mut bytes).map_err(|_| ReplayError::Result)?;
     let reissued_at = take_if_present(&mut bytes)?;
     result.set_occupancies(take_if_present(&mut bytes)?).ok_or(ReplayError::Result)?;
@@ -354,7 +361,7 @@ fn parse_result(mut bytes: &[u8]) -> Result<(MatchResult, Remarks), ReplayError>
             Box::new(crate::UnlistedSnapshots { runs, hashes, digests, vouchers })
         },
     );
-    Ok((result, Remarks { reissued_at, snapshots, unlisted }))
+    Ok((result, Remarks { reissued_at, snapshots, unlisted }, take_if_present(&mut bytes)?))
 }
 
 fn take_if_present<'a, T: Deserialize<'a> + Default>(
@@ -427,7 +434,7 @@ mod tests {
             unlisted.add(turn, 7.into(), crate::Digest::of(&[9]), crate::SeatSet::all(2));
         }
         let remarks = Remarks { unlisted: Some(unlisted), ..Remarks::default() };
-        let preamble = Preamble::new(Codec::Plain, Some((&MatchResult::default(), &remarks)));
+        let preamble = Preamble::new(Codec::Plain, Some((&MatchResult::default(), &remarks, None)));
         let bytes = preamble.encoded_result.unwrap();
         assert_eq!(
             hex::encode(&bytes[9..]),

@@ -1,10 +1,11 @@
 //! Reads and writes replay files of any size in a fixed amount of memory.
 
-use super::{Chain, Codec, Header, Preamble, ReplayError, ZSTD_LEVEL};
+use super::{Annex, Chain, Codec, Header, Preamble, ReplayError, ZSTD_LEVEL};
+use crate::MatchResult;
 use crate::frame::{self, Malformed};
+use crate::ledger::Ledger;
 use crate::limits::TURN_BYTES_MAX;
 use crate::turn::Turn;
-use crate::{MatchResult, Remarks};
 use std::io::{self, Cursor, Read};
 
 const CHECKSUM_BYTES: u64 = blake3::OUT_LEN as u64;
@@ -63,10 +64,14 @@ pub fn unpack(file: impl Read + Send + 'static, len: u64) -> Result<Body, Stream
     })
 }
 
-/// The result in a file of `len` bytes, whose checksum the caller has checked.
-pub fn result(file: impl Read, len: u64) -> Result<Option<MatchResult>, StreamError> {
+/// The result and the ledger in a file of `len` bytes, whose checksum the caller has checked.
+pub fn result(
+    file: impl Read,
+    len: u64,
+) -> Result<Option<(MatchResult, Option<Ledger>)>, StreamError> {
     let encoded = split(file, len)?.0.encoded_result;
-    Ok(encoded.as_deref().map(super::parse_result).transpose()?.map(|(result, _)| result))
+    let parsed = encoded.as_deref().map(super::parse_result).transpose()?;
+    Ok(parsed.map(|(result, _, ledger)| (result, ledger)))
 }
 
 /// A file of `len` bytes, whose checksum the caller has checked, with this result in it. The body
@@ -74,17 +79,14 @@ pub fn result(file: impl Read, len: u64) -> Result<Option<MatchResult>, StreamEr
 pub fn with_result<R: Read>(
     file: R,
     len: u64,
-    result: (&MatchResult, &Remarks),
+    result: Annex,
 ) -> Result<impl Read + use<R>, StreamError> {
     let (preamble, packed) = split(file, len)?;
     Ok(file_of(Preamble::new(preamble.codec, Some(result)), packed))
 }
 
 /// The file that holds `body` unpacked.
-pub fn plain_file<R: Read>(
-    body: R,
-    result: Option<(&MatchResult, &Remarks)>,
-) -> impl Read + use<R> {
+pub fn plain_file<R: Read>(body: R, result: Option<Annex>) -> impl Read + use<R> {
     file_of(Preamble::new(Codec::Plain, result), body)
 }
 
@@ -243,17 +245,18 @@ mod tests {
             seats: crate::SeatSet::all(9),
             digest: Some(crate::Digest::of(b"state")),
         };
-        let remarks = Remarks {
+        let remarks = crate::Remarks {
             reissued_at: vec![(crate::Seat(1), 300)],
             snapshots: vec![won],
             unlisted: Some(Box::default()),
         };
-        let second = all(with_result(&first[..], first.len() as u64, (&added, &remarks)).unwrap());
+        let second =
+            all(with_result(&first[..], first.len() as u64, (&added, &remarks, None)).unwrap());
         replay.set_remarks(remarks);
         replay.set_result(Some(added.clone()));
         assert_eq!(second, replay.write(Codec::Zstd));
         assert!(check_sum(&second[..], second.len() as u64).is_ok());
-        assert_eq!(result(&second[..], second.len() as u64).unwrap(), Some(added));
+        assert_eq!(result(&second[..], second.len() as u64).unwrap(), Some((added, None)));
         assert_eq!(all(body_of(&second)), all(body_of(&first)));
     }
 

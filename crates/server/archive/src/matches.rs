@@ -154,6 +154,8 @@ impl Outline {
         let Header { match_id: id, label, spec } = self.header;
         let (seats, snapshots, divergences, final_hashes) = Default::default();
         let room = RoomStatus {
+            first_passes: Vec::new(),
+            ledger: None,
             needs_version_2: false,
             postmortems: Vec::new(),
             phase: Phase::Ended,

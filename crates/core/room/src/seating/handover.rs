@@ -41,13 +41,8 @@ impl MatchState {
             input_bytes: _,
             reported: _,
             joined_at: _,
-            // These follow the turns. Only an assignment is ahead of those, by `clear_seat`.
-            playing: _,
-            played: _,
-            dropped: _,
-            left: _,
-            left_at: _,
-            was_last_exit_chosen: _,
+            // It has been told already.
+            roster: _,
             // The leader writes these anew.
             attendance: _,
             lagging: _,
@@ -73,7 +68,6 @@ impl MatchState {
             shows_digests: _,
             has_unjudged_reports: _,
             outcomes,
-            players,
             reissued_at,
         } = results;
         outcomes.remove(&seat);
@@ -85,11 +79,9 @@ impl MatchState {
             }
             Handover::Assignment { key } => {
                 logins.remove(&seat);
-                players.remove(&seat);
                 absent_at[seat] = None;
                 officials.hand_over(seat, key);
                 self.seating.former_reissues.extend(reissued_at.remove_entry(&seat));
-                self.clear_seat(seat);
             }
         }
     }

@@ -17,7 +17,7 @@ const NUMBERS_LEFT_MIN: InputSeq = 1 << 20;
 impl Sequencer {
     /// Whether the seat has yet to be assigned its first player.
     pub fn is_open(&self, seat: Seat) -> bool {
-        self.record.state.seating.open.contains(seat)
+        self.record.state.roster.open.contains(seat)
     }
 
     /// Checks an announcement, and returns `false` if it has been made already.
@@ -38,7 +38,7 @@ impl Sequencer {
             return Err(OrderError::Over);
         }
         if let Announcement::Assignment { seat, player, .. } = announcement {
-            let is_named = !state.results.players.is_empty() || !state.seating.open.is_empty();
+            let is_named = !state.roster.players.is_empty() || !state.roster.open.is_empty();
             if is_named && player.is_none() {
                 return Err(OrderError::NoPlayer);
             }
@@ -110,7 +110,7 @@ impl RecordBuilder {
 fn close_recorded_log(record: &mut RecordBuilder) {
     let state = &record.state;
     // Ahead of `Started`, these are seats that left the recorded match, and not no-shows of this one.
-    for seat in ((state.saves.departed & state.attendance.leaving) - state.left).iter() {
+    for seat in ((state.roster.departed & state.attendance.leaving) - state.roster.left).iter() {
         record.event(Event::Left { seat });
     }
     // A seat that has loaded the last turn's snapshot has no report with which to end its lag.

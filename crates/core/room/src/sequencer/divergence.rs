@@ -239,7 +239,7 @@ impl DivergenceDetector {
         let has_turns = matches!(record.state.phase, Phase::Playing | Phase::Ending);
         for (seat, share) in self.shares(turns) {
             let Reporter { queued, early, .. } = &mut self.reporters[seat.index()];
-            early.retain(|&(turn, _)| !record.state.had_left_before(seat, turn));
+            early.retain(|&(turn, _)| !record.state.roster.had_left_before(seat, turn));
             queued.extend(early.extract_if(.., |(turn, _)| *turn < turns));
             // A repeat takes no space in the record, so it is not counted.
             let before = self.appended;
@@ -393,7 +393,7 @@ impl DivergenceDetector {
         if self.owed.len() > self.owed.per_turn {
             self.owed.retain(|turn| !awaits_a_majority(turn));
         }
-        let awaited = state.attendance.connected - state.left;
+        let awaited = state.attendance.connected - state.roster.left;
         let is_ready = |turn: &TurnNumber| {
             let has_waited = state.turns - turn >= FLAG_WAIT_TURNS
                 || self.reports[turn].reporters.covers(awaited);
@@ -543,5 +543,5 @@ impl DivergenceDetector {
 fn silent(state: &MatchState, turn: TurnNumber) -> SeatSet {
     let is_silent =
         |&seat: &Seat| state.reported[seat] < Some(turn) && !state.came_after(seat, turn);
-    state.playing.iter().filter(is_silent).collect()
+    state.roster.playing.iter().filter(is_silent).collect()
 }

@@ -162,8 +162,7 @@ impl Sequencer {
         let mut wants_snapshot = false;
         for flag in Vec::from_iter(self.record.flags().cloned()) {
             let postmortems = self.record.state.postmortems.as_deref().unwrap_or(&none);
-            let first_turn =
-                |seat| self.record.state.occupants(seat).last().and_then(|it| it.from_turn);
+            let first_turn = |seat| self.record.state.roster.occupied_from(seat);
             let (news, outvoted) =
                 (postmortems.after(&flag, state_turn, first_turn), postmortems.outvoted);
             wants_snapshot |= may_hasten && !flag.minority.is_empty();

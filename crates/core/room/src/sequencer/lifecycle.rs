@@ -10,6 +10,7 @@ use super::record_builder::RecordBuilder;
 use crate::endings::{ENDING_MAX, EndRule, EndWait, Standing};
 use crate::officials::ImposedPause;
 use crate::record::{LeagueNote, Note};
+use crate::roster::Seats;
 use crate::state::{Attendance, MatchState};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::turn::{EndReason, Event};
@@ -147,7 +148,7 @@ impl Lifecycle {
     pub fn attach(&mut self, now: Time, seat: Seat, state: &MatchState) {
         // Its game may have restarted, with everything still to load.
         let is_missed = state.phase == Phase::Paused && !self.attendance.connected.contains(seat);
-        if is_missed || (state.phase != Phase::Waiting && !state.playing.contains(seat)) {
+        if is_missed || (state.phase != Phase::Waiting && !state.roster.playing.contains(seat)) {
             self.attendance.ready.remove(seat);
         }
         self.attached.insert(seat);
@@ -177,7 +178,8 @@ impl Lifecycle {
     fn discount_cut_off(&mut self, now: Time, state: &MatchState) {
         if self.cut_off.is_empty() || now > self.cut_off_until {
             self.cut_off = SeatSet::EMPTY;
-        } else if state.phase == Phase::Playing && !(self.cut_off & state.playing).is_empty() {
+        } else if state.phase == Phase::Playing && !(self.cut_off & state.roster.playing).is_empty()
+        {
             self.unanswerable_turns.values_mut().for_each(|turns| *turns = turns.saturating_add(1));
         }
     }
@@ -191,9 +193,9 @@ impl Lifecycle {
     /// would now make its seat the quitter, because its only rivals have joined since. Their own `Leave` changes
     /// nothing: they can hold it back behind inputs, or take it back.
     pub fn is_leave_overtaken(&self, seat: Seat, played: TurnNumber, state: &MatchState) -> bool {
-        let staying = state.playing & self.staying(state);
+        let staying = state.roster.playing & self.staying(state);
         let is_back = |&it: &Seat| it != seat && state.joined_at.get(&it) >= Some(&played);
-        let back: SeatSet = state.playing.iter().filter(is_back).collect();
+        let back: SeatSet = state.roster.playing.iter().filter(is_back).collect();
         let mut others = staying - back - self.out(state);
         others.remove(seat);
         matches!(state.phase, Phase::Playing | Phase::Paused)
@@ -247,7 +249,7 @@ impl Lifecycle {
         self.attendance.finished.remove(seat);
         self.attendance.owing_inputs.remove(seat);
         // Until the match starts, `playing` is as a recorded log has left it.
-        if state.phase == Phase::Waiting || !state.playing.contains(seat) {
+        if state.phase == Phase::Waiting || !state.roster.playing.contains(seat) {
             self.attendance.ready.remove(seat);
         }
     }
@@ -284,11 +286,12 @@ impl Lifecycle {
     /// Whether an input from `seat` may go into a turn. An input also shows that its seat is ready.
     pub fn admits_input(&mut self, seat: Seat, state: &MatchState) -> bool {
         // A game must receive that a seat is in before it sees that seat's inputs.
-        if state.phase != Phase::Waiting && !(state.playing & self.attendance.ready).contains(seat)
+        if state.phase != Phase::Waiting
+            && !(state.roster.playing & self.attendance.ready).contains(seat)
         {
             self.attendance_mut().ready.insert(seat);
         }
-        let gone = [self.goodbyes.leaving, self.attendance.leaving, state.left];
+        let gone = [self.goodbyes.leaving, self.attendance.leaving, state.roster.left];
         state.ending.is_none() && !gone.iter().any(|seats| seats.contains(seat))
     }
 
@@ -366,24 +369,24 @@ impl Lifecycle {
 
     /// The seats that have been in play, and have said that the game is over.
     fn done(&self, state: &MatchState) -> SeatSet {
-        let unheard = self.goodbyes.unheard | (self.attendance.owing_inputs & state.playing);
-        (self.attendance.finished & state.played) | (state.seats_with_outcomes() - unheard)
+        let unheard = self.goodbyes.unheard | (self.attendance.owing_inputs & state.roster.playing);
+        (self.attendance.finished & state.roster.played) | (state.seats_with_outcomes() - unheard)
     }
 
     /// The seats that are done or have left, or will be so once their inputs are in a turn.
     fn out(&self, state: &MatchState) -> SeatSet {
         let going = SeatSet::all(self.seats) - self.staying(state);
-        self.done(state) | (self.goodbyes.unheard & state.played) | going
+        self.done(state) | (self.goodbyes.unheard & state.roster.played) | going
     }
 
     /// Whether nobody would play on after a pause, which need then hold up their last inputs no
     /// longer. An official may be waiting for a seat that is not in play.
     fn is_everyone_out(&self, spec: &MatchSpec, state: &MatchState) -> bool {
-        let is_anyone_awaited = state.officials.has_paused() || state.playing.is_empty();
-        let seats = if is_anyone_awaited { SeatSet::all(spec.seats) } else { state.playing };
-        let awaits_a_first = state.playing.is_empty()
-            && !state.was_last_exit_chosen
-            && !state.seating.open.is_empty();
+        let is_anyone_awaited = state.officials.has_paused() || state.roster.playing.is_empty();
+        let seats = if is_anyone_awaited { SeatSet::all(spec.seats) } else { state.roster.playing };
+        let awaits_a_first = state.roster.playing.is_empty()
+            && !state.roster.was_last_exit_chosen
+            && !state.roster.open.is_empty();
         self.out(state).covers(seats) && !awaits_a_first
     }
 
@@ -392,8 +395,8 @@ impl Lifecycle {
     fn is_closing(&self, state: &MatchState) -> bool {
         matches!(state.phase, Phase::Playing | Phase::Paused)
             && !state.officials.has_paused()
-            && !state.playing.is_empty()
-            && (self.out(state) - state.officials.removed).covers(state.playing)
+            && !state.roster.playing.is_empty()
+            && (self.out(state) - state.roster.removed).covers(state.roster.playing)
     }
 
     /// The seats that the match should pause for: those that are away, far behind or still loading, are
@@ -403,8 +406,8 @@ impl Lifecycle {
         if allowance_s == 0 {
             return SeatSet::EMPTY;
         }
-        let missing =
-            (self.lagging(spec, state) | (state.playing - self.attendance.ready)) - self.out(state);
+        let missing = (self.lagging(spec, state) | (state.roster.playing - self.attendance.ready))
+            - self.out(state);
         missing.iter().filter(|&seat| state.officials.may_wait_for(seat, allowance_s)).collect()
     }
 
@@ -424,7 +427,7 @@ impl Lifecycle {
     /// The seats with a player who has neither left nor asked to.
     fn staying(&self, state: &MatchState) -> SeatSet {
         let going = self.goodbyes.leaving | self.attendance.leaving;
-        SeatSet::all(self.seats) - going - state.left - state.seating.open
+        SeatSet::all(self.seats) - going - state.roster.left - state.roster.open
     }
 
     /// The seats that have a say in a pause, and whose hashes are worth waiting for.
@@ -459,7 +462,8 @@ impl Lifecycle {
         let seating = &record.state.seating;
         let is_time =
             self.time_to_start(now, spec, &record.state).is_zero() || seating.is_start_ordered;
-        let awaits_a_first = expected.is_empty() && !self.attendance.leaving.covers(seating.open);
+        let awaits_a_first =
+            expected.is_empty() && !self.attendance.leaving.covers(record.state.roster.open);
         let starts = (present == expected && !awaits_a_first)
             || (is_time && now >= self.settled_at)
             || self.end_requested;
@@ -534,7 +538,7 @@ impl Lifecycle {
         }
         let active = self.active(&record.state);
         let asking = active & self.attendance.want_pause;
-        let occupied = usize::from(spec.seats) - record.state.seating.open.len();
+        let occupied = usize::from(spec.seats) - record.state.roster.open.len();
         let is_called_for = record.state.officials.pause.is_some()
             || (carries(asking, active, spec) && asking.len() >= occupied.min(2));
         if is_called_for && !is_everyone_out {
@@ -553,7 +557,7 @@ impl Lifecycle {
         may_join: bool,
         record: &mut RecordBuilder,
     ) {
-        let MatchState { playing, left, .. } = record.state;
+        let Seats { playing, left, .. } = *record.state.roster;
         let leaving = self.attendance.leaving - left;
         // A seat's inputs must come after its `Joined`, and before its `Dropped` or `Left`.
         let coming = ((self.attached & self.attendance.ready) - leaving) | sending;
@@ -598,27 +602,28 @@ impl Lifecycle {
             state.turns.saturating_sub(newest)
                 > intervals * spec.hash_every_turns + slack_s * TurnNumber::from(spec.turn_hz)
         };
-        state.playing.iter().filter(is_behind).collect::<SeatSet>()
-            | (state.playing - self.attendance.connected)
+        state.roster.playing.iter().filter(is_behind).collect::<SeatSet>()
+            | (state.roster.playing - self.attendance.connected)
     }
 
     fn standing(&self, now: Time, spec: &MatchSpec, state: &MatchState) -> Standing {
         let limit = seconds(spec.abandon_after_s);
-        let left_the_parent = (state.left - self.attendance.leaving) | state.saves.departed;
+        let left_the_parent = (state.roster.left - self.attendance.leaving)
+            | (state.roster.departed & self.attendance.leaving);
         Standing {
             seats: spec.seats,
             is_end_requested: self.end_requested,
             is_forfeited: state.policy.end_on_no_show
                 && !state.seating.is_start_ordered
-                && !(state.officials.removed | state.seating.due_after(0) | left_the_parent)
+                && !(state.roster.removed | state.seating.due_after(0) | left_the_parent)
                     .covers(state.no_shows(spec.seats)),
             is_deserted: state.officials.pause.is_none()
                 && now >= self.abandoned_from + limit
-                && self.away_for(now, limit).covers(SeatSet::all(spec.seats) - state.left),
+                && self.away_for(now, limit).covers(SeatSet::all(spec.seats) - state.roster.left),
             is_held: state.officials.has_paused() && !self.is_everyone_out(spec, state),
-            was_last_exit_chosen: state.was_last_exit_chosen,
-            playing: state.playing,
-            left: state.left,
+            was_last_exit_chosen: state.roster.was_last_exit_chosen,
+            playing: state.roster.playing,
+            left: state.roster.left,
             with_outcomes: state.seats_with_outcomes(),
             done: self.done(state),
         }
@@ -658,7 +663,7 @@ impl Lifecycle {
 fn excuse_the_punctual(shut_out: SeatSet, spec: &MatchSpec, record: &mut RecordBuilder) {
     let state = &record.state;
     let excused = state.seating.due_after(TurnNumber::MAX - 1);
-    for seat in (shut_out - state.played - state.no_shows(spec.seats) - excused).iter() {
+    for seat in (shut_out - state.roster.played - state.no_shows(spec.seats) - excused).iter() {
         record.note(Note::Due(seat, TurnNumber::MAX));
     }
 }
@@ -666,7 +671,7 @@ fn excuse_the_punctual(shut_out: SeatSet, spec: &MatchSpec, record: &mut RecordB
 /// Keeps the players whom a recorded log assigned in mid-match, and who have yet to play, for newcomers.
 fn note_recorded_newcomers(absent: SeatSet, record: &mut RecordBuilder) {
     let turns = record.state.turns;
-    for seat in (absent - record.state.played).iter() {
+    for seat in (absent - record.state.roster.played).iter() {
         if (1..turns).contains(&record.state.seating.held_from(seat)) {
             record.note(Note::Due(seat, turns));
         }

@@ -49,7 +49,7 @@ impl Sequencer {
                 self.unseat(now, seat);
                 let player = player.clone();
                 if player.is_some()
-                    && player.as_ref() != self.record.state.results.players.get(&seat)
+                    && player.as_ref() != self.record.state.roster.players.get(&seat)
                 {
                     self.record.note(Note::Substituted(seat));
                     self.expect_substitute(now, seat);
@@ -109,14 +109,14 @@ impl Sequencer {
             }
             Order::Resume { after } => (is_last(after, None), after == officials.pause_orders),
             Order::Remove(seat, generation) => {
-                (officials.removed.contains(seat), generation == officials.pass_generation(seat))
+                (state.roster.removed.contains(seat), generation == officials.pass_generation(seat))
             }
             Order::Reissue { seat, .. }
-                if (state.attendance.leaving | state.left).contains(seat) =>
+                if (state.attendance.leaving | state.roster.left).contains(seat) =>
             {
                 return Err(OrderError::SeatGone(seat));
             }
-            Order::Reissue { seat, .. } if state.seating.open.contains(seat) => {
+            Order::Reissue { seat, .. } if state.roster.open.contains(seat) => {
                 return Err(OrderError::SeatOpen(seat));
             }
             Order::Start => {
@@ -158,7 +158,7 @@ impl Sequencer {
     fn expect_substitute(&mut self, now: Time, seat: Seat) {
         self.lifecycle.restart_absence(now, seat, &self.record.state);
         let state = &self.record.state;
-        if state.phase != Phase::Waiting && !state.played.contains(seat) {
+        if state.phase != Phase::Waiting && !state.roster.played.contains(seat) {
             let grace = self.spec.start_timeout_s * u32::from(self.spec.turn_hz);
             let due = state.turns.saturating_add(grace);
             self.record.note(Note::Due(seat, due));

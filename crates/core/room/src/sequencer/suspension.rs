@@ -72,7 +72,7 @@ impl Sequencer {
                 record.event(Event::Resumed);
             }
             record.add_announcements();
-            for seat in (record.state.attendance.leaving - record.state.left).iter() {
+            for seat in (record.state.attendance.leaving - record.state.roster.left).iter() {
                 record.event(Event::Left { seat });
             }
             record.event(Event::Paused);
@@ -127,7 +127,7 @@ impl Sequencer {
         };
         let attached = self.lifecycle.attached();
         let just_lost = self.uploads.just_lost(now, room);
-        let expected = (state.attendance.connected | attached | just_lost) - state.left;
+        let expected = (state.attendance.connected | attached | just_lost) - state.roster.left;
         let awaited = match vote.winner() {
             Some((_, backers)) if (backers & attached).is_empty() => backers & expected,
             Some(_) => return true,

@@ -468,7 +468,7 @@ impl Uploads {
     pub fn just_lost(&self, now: Time, room: &Room) -> SeatSet {
         let lost = self.lost_at.iter().filter(|&(_, &at)| now - at < RETURN_WAIT);
         let lost: SeatSet = lost.map(|(&seat, _)| seat).collect();
-        lost - self.liars - room.state.left - room.state.attendance.leaving
+        lost - self.liars - room.state.roster.left - room.state.attendance.leaving
     }
 
     /// Whether a seat that has only just been lost has a newer snapshot than the host and the archive do.

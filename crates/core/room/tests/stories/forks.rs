@@ -9,10 +9,14 @@ use ironfield_core_room::{
 use ironfield_protocol::api::{Phase, Presence, RoomStatus};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::format::Format;
-use ironfield_protocol::registration::{Policy, Registration};
-use ironfield_protocol::replay::{Header, Replay};
-use ironfield_protocol::turn::Turn;
-use ironfield_protocol::{Digest, MatchSpec, Seat, StateHash, TurnNumber};
+use ironfield_protocol::ledger::{Ledger, LedgerEntry, SeatChange};
+use ironfield_protocol::registration::{Policy, Registration, RegistrationError};
+use ironfield_protocol::replay::{Header, Replay, stream};
+use ironfield_protocol::turn::{Event, Turn};
+use ironfield_protocol::{
+    Digest, Exit, MatchSpec, Outcome, PassGeneration, Seat, StateHash, TurnNumber,
+};
+use std::io::Read;
 
 pub const ALL: TurnNumber = TurnNumber::MAX;
 
@@ -69,9 +73,15 @@ pub fn end(table: &mut Table) {
 fn heritage(parent: &Table, turns: TurnNumber) -> Heritage {
     let mut reader = LogReader::new(parent.room.spec().clone(), turns);
     parent.turns.iter().for_each(|it| _ = reader.read(&Turn::parse(it).unwrap()).unwrap());
-    // An ended match has a replay, which says no more than its turns and its result.
-    let status = (!parent.room.is_ended()).then(|| parent.room.status());
-    reader.finish(&parent.room.result(), status.as_ref())
+    let (status, result) = (parent.room.status(), parent.room.result());
+    if !parent.room.is_ended() {
+        return reader.finish(status.ledger.as_ref(), &result, Some(&status));
+    }
+    // An ended match may be known only by an uploaded replay.
+    let (mut file, annex) = (Vec::new(), (&result, &status.remarks, status.ledger.as_ref()));
+    stream::plain_file(std::io::empty(), Some(annex)).read_to_end(&mut file).unwrap();
+    let (result, ledger) = stream::result(&file[..], file.len() as u64).unwrap().unwrap();
+    reader.finish(ledger.as_ref(), &result, None)
 }
 
 /// Forks a match as the API does, with the players that `recast` leaves.
@@ -174,7 +184,6 @@ fn seats_that_go_in_a_last_pause_stay_gone_in_a_fork_and_in_its_rewind_and_are_n
 }
 
 #[test]
-#[should_panic(expected = "the fork expects a removed player")]
 fn a_dropped_player_who_is_removed_and_replaced_in_the_last_pause_stays_gone_in_a_fork() {
     let mut parent = playing(&["ann", "bob", "cat", "dan"], Policy::default());
     parent.say_outcome(1, b"bob wins");
@@ -203,7 +212,9 @@ fn a_seat_that_left_in_the_last_pause_of_a_cut_off_match_stays_gone_in_its_fork(
     let status = RoomStatus { phase: Phase::CutOff, ..parent.room.status() };
     let players = ["ann", "bob", "max"].map(String::from).into();
     let mut registration = Registration { players, ..Registration::default() };
-    let passed_on = reader.finish(&parent.room.result(), Some(&status)).pass_on(&mut registration);
+    let passed_on = reader
+        .finish(status.ledger.as_ref(), &parent.room.result(), Some(&status))
+        .pass_on(&mut registration);
     assert_eq!(passed_on, Err(HeritageError::SeatGone(Seat(2))));
 }
 
@@ -275,7 +286,6 @@ fn a_line_of_forks_lists_no_more_occupants_than_one_match_can_have() {
 }
 
 #[test]
-#[should_panic(expected = "one who played is a no-show")]
 fn a_player_who_is_removed_in_the_last_pause_is_no_no_show_in_a_fork() {
     let mut parent = playing(&["ann", "bob", "cat"], Policy::default());
     parent.pause().unwrap();
@@ -295,7 +305,6 @@ fn recast(parent: &Table, player: Option<&str>) -> Table {
 }
 
 #[test]
-#[should_panic(expected = "the fork omits a player of its turns")]
 fn a_fork_lists_the_first_player_of_a_seat_that_it_gives_to_another() {
     let table = recast(&playing(&["ann", "bob", "cat"], Policy::default()), Some("max"));
     assert_eq!(cast(&table), "ann bob max");
@@ -304,7 +313,6 @@ fn a_fork_lists_the_first_player_of_a_seat_that_it_gives_to_another() {
 }
 
 #[test]
-#[should_panic(expected = "the rewind has a later player")]
 fn a_seat_that_a_fork_filled_is_open_in_its_rewind() {
     let parent = playing(&["ann", "bob", ""], Policy::default());
     assert_eq!(cast(&fork(&parent, 10)), "ann bob -");
@@ -313,7 +321,6 @@ fn a_seat_that_a_fork_filled_is_open_in_its_rewind() {
 }
 
 #[test]
-#[should_panic(expected = "the rewind lacks a player")]
 fn a_seat_that_a_fork_opened_has_its_player_in_its_rewind() {
     let parent = playing(&["ann", "bob", "cat"], Policy::default());
     assert_eq!(cast(&fork(&parent, 10)), "ann bob cat");
@@ -322,7 +329,6 @@ fn a_seat_that_a_fork_opened_has_its_player_in_its_rewind() {
 }
 
 #[test]
-#[should_panic(expected = "the rewind is refused: UnknownPlayer")]
 fn a_backfilled_seat_that_forks_opened_and_filled_can_be_rewound() {
     let mut parent = playing(&["ann", "bob", "cat"], Policy::default());
     parent.order(Order::Remove(Seat(2), Default::default())).unwrap();
@@ -332,6 +338,143 @@ fn a_backfilled_seat_that_forks_opened_and_filled_can_be_rewound() {
     let refilled = recast(&recast(&parent, None), Some("eve"));
     let rewound = fork_with(&refilled, 10, |_| {}).expect("the rewind is refused");
     assert_eq!(cast(&rewound), "ann bob cat");
+}
+
+#[test]
+fn a_removal_after_the_cut_does_not_reach_a_fork_though_the_player_had_left() {
+    let mut parent = playing(&["ann", "bob", "cat"], Policy::default());
+    parent.finish_with(2, b"cat lost");
+    parent.act(2, Action::Leave);
+    parent.run(5);
+    let then = parent.room.result().seats.remove(2);
+    parent.order(Order::Remove(Seat(2), Default::default())).unwrap();
+    assign(&mut parent, 2, "dan").unwrap();
+    parent.run(5);
+    assert_eq!(fork(&parent, 22).room.result().seats[2], then);
+}
+
+#[test]
+fn a_seat_that_a_fork_opened_lists_its_former_player_and_then_its_next() {
+    let mut table = recast(&playing(&["ann", "bob", "cat"], Policy::default()), None);
+    let listed = |table: &Table| {
+        let occupants = table.room.result().seats.remove(2).occupants.into_iter();
+        Vec::from_iter(occupants.map(|it| (it.player.unwrap(), it.from_turn, it.exit)))
+    };
+    let cat = ("cat".into(), None, Some(Exit::Removed));
+    assert_eq!(listed(&table), std::slice::from_ref(&cat));
+    assert!(table.room.players().any(|it| it == "cat"));
+    gather(&mut table);
+    assign(&mut table, 2, "dan").unwrap();
+    assert_eq!(listed(&table), [cat, ("dan".into(), Some(21), None)]);
+    end(&mut table);
+    assert_eq!(former_players_who_forfeit(&table), [""; 0]);
+}
+
+#[test]
+fn a_cut_off_keeps_later_removals_and_substitutes_up_to_a_seats_next_assignment() {
+    for format in [Format(3), Format::NEWEST] {
+        let mut table = lobby(spec(5), &["ann", "bob", "cat", "dan", ""], Policy::default());
+        table.use_format(format);
+        gather(&mut table);
+        table.run(9);
+        let remove = |table: &mut Table, seat| {
+            table.order(Order::Remove(Seat(seat), table.room.pass_generation(Seat(seat)))).unwrap();
+        };
+        let reissue = |table: &mut Table, seat, player: Option<&str>| {
+            let generation = PassGeneration(table.room.pass_generation(Seat(seat)).0 + 1);
+            let player = player.map(String::from);
+            table.order(Order::Reissue { seat: Seat(seat), generation, player, token: 1 }).unwrap();
+        };
+        reissue(&mut table, 1, Some("max"));
+        let (mut kept, turns) = (table.room.clone(), table.turns.clone());
+        reissue(&mut table, 0, None);
+        reissue(&mut table, 1, Some("zoe"));
+        table.run(5);
+        remove(&mut table, 2);
+        assign(&mut table, 2, "eve").unwrap();
+        assign(&mut table, 4, "fay").unwrap();
+        table.run(5);
+        reissue(&mut table, 2, Some("gus"));
+        remove(&mut table, 3);
+        remove(&mut table, 4);
+        kept.keep_later_orders(&table.room);
+        let seats = kept.result().seats;
+        let said = seats.iter().map(|it| (it.removed, it.pass_generation.0, it.occupants.len()));
+        let expected = [(false, 1, 0), (false, 2, 3), (true, 1, 0), (true, 1, 0), (false, 0, 0)];
+        assert_eq!(Vec::from_iter(said), expected);
+        (table.room, table.turns) = (kept, turns);
+        assert_eq!(cast(&fork(&table, ALL)), "ann zoe (cat) (dan) -");
+    }
+}
+
+fn ledger_entries(table: &Table) -> usize {
+    table.room.status().ledger.unwrap().0.values().map(Vec::len).sum()
+}
+
+#[test]
+fn a_player_who_goes_and_returns_for_ever_adds_nothing_to_the_ledger() {
+    let spec = MatchSpec { drop_after_s: 1, ..spec(3) };
+    let policy = Policy { finish_timeout_s: 86_400, ..Policy::default() };
+    let mut table = lobby(spec, &["ann", "bob", "cat"], policy);
+    gather(&mut table);
+    table.finish_with(2, b"cat lost");
+    table.act(2, Action::Leave);
+    table.run(1);
+    let entries = ledger_entries(&table);
+    for _ in 0..300 {
+        table.vanish(1);
+        table.run(15);
+        table.join(1);
+        // One who has left may still connect, and say so again.
+        table.join(2);
+        table.act(2, Action::Leave);
+        table.run(15);
+    }
+    assert_eq!(table.when(|it| matches!(it, Event::Dropped { .. })).len(), 300);
+    assert_eq!(ledger_entries(&table), entries);
+}
+
+#[test]
+fn the_ledger_is_bounded_however_often_a_seat_changes_hands() {
+    let policy = Policy { finish_timeout_s: 86_400, ..Policy::default() };
+    let mut table = playing(&["ann", "bob", "cat"], policy);
+    for count in 0..600 {
+        table.say_outcome(2, &[7; 1024]);
+        table.act(2, Action::Leave);
+        table.run(1);
+        table.order(Order::Remove(Seat(2), table.room.pass_generation(Seat(2)))).unwrap();
+        assign(&mut table, 2, &count.to_string()).unwrap();
+        table.join(2);
+        table.run(2);
+    }
+    let entries = table.room.status().ledger.unwrap().0.into_values().flatten();
+    assert_eq!(entries.filter(|it| matches!(it.change, SeatChange::GaveOutcome(..))).count(), 250);
+    let before = ledger_entries(&table);
+    for count in 1..=3000 {
+        let (generation, player) = (PassGeneration(count), Some(count.to_string()));
+        table.order(Order::Reissue { seat: Seat(1), generation, player, token: 1 }).unwrap();
+    }
+    assert_eq!(ledger_entries(&table), before + 500);
+    assert_eq!(cast(&fork(&table, 10)), "ann 3000 cat");
+}
+
+#[test]
+fn a_ledger_that_no_match_could_have_written_is_refused() {
+    let entry = |turn, change| LedgerEntry { turn, change };
+    let began = |id: String| SeatChange::Began { player: Some(id), is_open: false };
+    let forgeries = [
+        (2, vec![]),
+        (0, vec![entry(0, began("a".repeat(65)))]),
+        (0, vec![entry(0, began("ann".into())), entry(0, began("bob".into()))]),
+        (0, vec![entry(5, SeatChange::Left), entry(4, SeatChange::Removed)]),
+        (0, vec![entry(5, SeatChange::Left), entry(5, SeatChange::Left)]),
+        (0, vec![entry(5, SeatChange::GaveOutcome(Outcome(vec![0; 1025]), 5))]),
+    ];
+    for (seat, entries) in forgeries {
+        let ledger = Some(Ledger([(Seat(seat), entries)].into()));
+        let checked = Registration { ledger, ..Registration::default() }.check(&spec(2));
+        assert_eq!(checked, Err(RegistrationError::Inherited(Seat(seat))));
+    }
 }
 
 /// A game that the first input wins.

@@ -11,7 +11,6 @@ use crate::admin::{AdminCommand, ReadVersion};
 use crate::cell::cluster::Scrape;
 use crate::cell::health::{CheckHealth, GetReport};
 use crate::matches::Inspect;
-use crate::matches::create::Making;
 use crate::matches::passes::BroadcastRequest;
 use crate::matches::recorded::{Recorded, blocking};
 use crate::matches::results::FeedQuery;
@@ -189,7 +188,7 @@ async fn create(
     if json.pointer("/spec/seat_bytes_per_s").is_none() {
         request.spec.seat_bytes_per_s = MatchSpec::with_seats(request.spec.seats).seat_bytes_per_s;
     }
-    node.create(key.as_deref(), request, seed, None, Making::Always).await.map(created)
+    node.create(key.as_deref(), request, seed, None).await.map(created)
 }
 
 async fn resume(
@@ -207,18 +206,13 @@ async fn resume(
     let ResumeMatch { turns, label, start_timeout_s, cell, region, ticket_ttl_s, .. } = request;
     // The check goes on if the caller hangs up, so it takes the slot with it.
     let (log, _slot) = blocking(move || Ok((Recorded::check(file, turns, None)?, slot))).await?;
-    let (players, making) = match log.heritage.players().map_err(Error::bad_request) {
-        Ok(players) => (players, Making::Always),
-        // An older node may have made the match for an earlier try.
-        Err(why) if key.is_some() => (log.heritage.presumed_players(), Making::Never(why)),
-        Err(why) => return Err(why),
-    };
+    let players = log.heritage.players().map_err(Error::bad_request)?;
     let mut header = log.header.clone();
     header.spec.start_timeout_s = start_timeout_s.unwrap_or(header.spec.start_timeout_s);
     let label = label.unwrap_or(header.label);
     let request =
         CreateMatch { spec: header.spec, label, players, policy, cell, region, ticket_ttl_s };
-    node.create(key.as_deref(), request, Seed::Given, Some(&log), making).await.map(created)
+    node.create(key.as_deref(), request, Seed::Given, Some(&log)).await.map(created)
 }
 
 async fn fork(

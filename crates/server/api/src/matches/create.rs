@@ -18,7 +18,7 @@ use ironfield_core_host::{
 };
 use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase};
 use ironfield_protocol::registration::Registration;
-use ironfield_protocol::{CellId, Digest, SeatSet, frame};
+use ironfield_protocol::{CellId, Digest, PassGeneration, Seat, SeatSet, frame};
 use ironfield_server_membership::{Stage, View};
 use ironfield_server_net::clock;
 use serde::{Deserialize, Serialize};
@@ -64,7 +64,6 @@ impl Node {
         request: CreateMatch,
         seed: Seed,
         log: Option<&Recorded>,
-        making: Making,
     ) -> Result<Created> {
         let mut wanted = new_match(&request, log)?;
         let lifetime = passes::lifetime(request.ticket_ttl_s)?;
@@ -72,9 +71,10 @@ impl Node {
             .map(|key| (Digest::of(key), fingerprint(&request, &wanted.registration, seed, log)));
         wanted.spec.seed = seed.choose(wanted.spec.seed);
         let open = wanted.registration.open_seats();
-        let status = self.run_creation(wanted, making).await?;
+        let status = self.run_creation(wanted, Making::Always).await?;
         let status = self.preload(status, log, Loading::Ends).await?;
-        self.with_first_passes(status, open, log, lifetime).await
+        let first = log.map_or(&[][..], |it| &it.heritage.first_passes);
+        self.with_first_passes(status, open, first, lifetime).await
     }
 
     /// Adds the first players' passes. A late retry must not hand one of them a pass for a seat that has
@@ -83,10 +83,10 @@ impl Node {
         &self,
         status: MatchStatus,
         open: SeatSet,
-        log: Option<&Recorded>,
+        generations: &[PassGeneration],
         lifetime: Duration,
     ) -> Result<Created> {
-        let first = |seat| (seat, log.map(|it| it.heritage.first_passes[seat]).unwrap_or_default());
+        let first = |seat: Seat| (seat, generations.get(seat.index()).copied().unwrap_or_default());
         let seats = (SeatSet::all(status.spec.seats) - open).iter().map(first);
         let passes = self.seat_passes(&status, seats, lifetime).await?;
         Ok(Created { status, passes })

@@ -35,7 +35,7 @@ pub struct Piece {
 }
 
 impl Recorded {
-    /// Checks the whole file, and blocks meanwhile. The result in its match's `status` counts in place of the file's.
+    /// Checks the whole file, and blocks meanwhile. The seats in its match's `status` count in place of the file's.
     pub fn check(
         file: Blob,
         wanted: Option<TurnNumber>,
@@ -53,8 +53,10 @@ impl Recorded {
                 bytes += add_to(&mut piece, turn.bytes()).len();
             }
         }
-        let result = status.and_then(|it| it.result.as_ref()).unwrap_or(&own);
-        let heritage = reader.finish(result, status.map(|it| &it.room));
+        let heritage = match status.and_then(|it| Some((it.result.as_ref()?, &it.room))) {
+            Some((result, room)) => reader.finish(room.ledger.as_ref(), result, Some(room)),
+            None => reader.finish(own.1.as_ref(), &own.0, None),
+        };
         let count = heritage.turns;
         if let Some(wanted) = wanted.filter(|&wanted| wanted > count) {
             return Err(Error::bad_request(format_args!(

@@ -31,6 +31,7 @@ mod json;
 mod lab;
 mod large_replays;
 mod late_commands;
+mod ledger;
 mod matchmaker;
 mod moves;
 mod openapi;

@@ -8,9 +8,7 @@ use crate::player::{Sitting, sit};
 use ironfield_client::{Notice, Options};
 use ironfield_demo_game::World;
 use ironfield_loadtest::cluster::{ChildGuard, disk};
-use ironfield_protocol::api::{
-    Created, FeedEvent, Forks, MatchPage, MatchStatus, Phase, ProblemCode, Relative,
-};
+use ironfield_protocol::api::{Created, FeedEvent, Forks, MatchPage, MatchStatus, Phase, Relative};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec, Header, Replay};
 use ironfield_protocol::turn::{Event, Input, TurnWriter};
 use ironfield_protocol::{Agreement, CellId, MatchId, MatchResult, Seat, SeatResult, TurnNumber};
@@ -442,28 +440,22 @@ fn a_fork_that_has_a_note_from_an_earlier_try_is_listed_once_with_its_own_turns(
 }
 
 #[test]
-fn a_retry_gets_its_match_though_its_replay_does_not_say_who_had_a_seat() {
+fn a_replay_that_does_not_say_who_had_a_seat_is_not_rewound_to_that_turn() {
     let lab = Lab::new(false).with_cell("");
-    let file = |is_assigned| {
-        let mut replay = Replay::new(Header::default());
-        for number in 0..4 {
-            let mut bytes = Vec::new();
-            let mut turn = TurnWriter::new(&mut bytes, number);
-            if is_assigned && number == 3 {
-                turn.event(Event::Left { seat: Seat(1) });
-                turn.event(Event::Assigned { seat: Seat(1), data: vec![] });
-            }
-            turn.finish(replay.link());
-            replay.push(&bytes).unwrap();
+    let mut replay = Replay::new(Header::default());
+    for number in 0..4 {
+        let mut bytes = Vec::new();
+        let mut turn = TurnWriter::new(&mut bytes, number);
+        if number == 3 {
+            turn.event(Event::Left { seat: Seat(1) });
+            turn.event(Event::Assigned { seat: Seat(1), data: vec![] });
         }
-        let seat = |name: &str| SeatResult { player: Some(name.into()), ..SeatResult::default() };
-        let seats = ["ann", "bob"].map(seat).into();
-        replay.set_result(Some(MatchResult { seats, ..MatchResult::default() }));
-        replay.write(Codec::Zstd)
-    };
-    let send = |key, file| lab.api(1).send("POST /v1/matches/from-replay?turns=3", Some(key), file);
-    // An older build makes this very match of either file.
-    let made = send("made", file(false)).json::<Created>().status.id;
-    assert_eq!(send("made", file(true)).json::<Created>().status.id, made);
-    send("new", file(true)).assert_refused(400, ProblemCode::BadRequest, "who had seat 1");
+        turn.finish(replay.link());
+        replay.push(&bytes).unwrap();
+    }
+    let seat = |name: &str| SeatResult { player: Some(name.into()), ..SeatResult::default() };
+    let seats = ["ann", "bob"].map(seat).into();
+    replay.set_result(Some(MatchResult { seats, ..MatchResult::default() }));
+    let (line, file) = ("POST /v1/matches/from-replay?turns=3", replay.write(Codec::Zstd));
+    assert_refused(lab.api(1).send(line, Some("new"), file), 400, "who had seat 1");
 }

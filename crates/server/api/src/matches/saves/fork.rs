@@ -11,9 +11,11 @@ use crate::matches::recorded::{Recorded, blocking};
 use crate::matches::replays::Download;
 use crate::{Error, Node, Result, matches::passes, rpc::leader};
 use ironfield_core_host::{NewMatch, Refusal, SaveCall, heritable};
-use ironfield_core_room::Heritage;
-use ironfield_protocol::api::{ArchivedSnapshot, Created, MatchStatus, Phase, Relative};
-use ironfield_protocol::{Digest, MatchId, Seat, SeatResult, SeatSet, TurnNumber};
+use ironfield_core_room::{Heritage, players_at};
+use ironfield_protocol::api::{
+    ArchivedSnapshot, Created, MatchStatus, Phase, ProblemCode, Relative,
+};
+use ironfield_protocol::{Digest, MatchId, PassGeneration, Seat, SeatSet, TurnNumber};
 
 impl Node {
     /// Forks a match, or finds the fork that an earlier request with the same `key` made.
@@ -23,41 +25,68 @@ impl Node {
         key: Option<&[u8]>,
         request: ForkRequest,
     ) -> Result<Created> {
-        let (mut wanted, lifetime) =
+        let (mut sought, lifetime) =
             (request.without_parent()?, passes::lifetime(request.ticket_ttl_s)?);
-        let left_open = wanted.registration.open_seats();
-        let (log, making) = match self.plan_fork(id, &request).await {
-            Ok((planned, log)) => {
-                wanted = planned;
-                (Some(log), Making::Always)
-            }
-            // An earlier try may have made the fork, before the parent came to this.
-            Err(why) if key.is_some() => (None, Making::Never(why)),
-            Err(why) => return Err(why),
-        };
-        wanted.key = key.map(|key| (Digest::of(key), request.fingerprint(id)));
-        let meant = wanted.registration.parent;
-        let mut fork = self.run_creation(wanted, making).await?;
-        let turns = fork.parent.or(meant).ok_or_else(leader::unexpected)?.turns;
-        let is_loading = fork.room.phase == Phase::Loading;
-        let from_parent = async || self.turns_of(&self.inspect(id).await?, Some(turns)).await;
-        let log = match log.filter(|it| it.heritage.turns == turns) {
-            Some(log) => log,
-            None if is_loading || fork.turns_lost || fork.room.turns < turns => {
-                from_parent().await?
-            }
-            // A held fork gives out no turns, and may be waiting for the very players whose passes these are.
-            None if fork.held => match from_parent().await {
-                Ok(log) => log,
-                Err(_) => self.turns_of(&fork, Some(turns)).await?,
+        sought.key = key.map(|key| (Digest::of(key), request.fingerprint(id)));
+        let (mut fork, log) = match self.find_fork(&sought).await? {
+            Some(fork) => (fork, None),
+            None => match self.plan_fork(id, &request).await {
+                Ok((planned, log)) => {
+                    let wanted = NewMatch { key: sought.key, ..planned };
+                    (self.run_creation(wanted, Making::Always).await?, Some(log))
+                }
+                // Another try may have made the fork just now, before the parent came to this.
+                Err(why) => (self.find_fork(&sought).await?.ok_or(why)?, None),
             },
-            None => self.turns_of(&fork, Some(turns)).await?,
         };
-        if is_loading {
-            fork = self.load_fork(id, fork, &log).await?;
+        let meant = log.as_ref().map(|it| it.heritage.turns);
+        let turns = fork.parent.map(|it| it.turns).or(meant).ok_or_else(leader::unexpected)?;
+        let mut log = log.filter(|it| it.heritage.turns == turns);
+        if fork.room.phase == Phase::Loading {
+            let log = match log {
+                Some(ref log) => log,
+                None => log.insert(self.turns_of(&self.inspect(id).await?, Some(turns)).await?),
+            };
+            fork = self.load_fork(id, fork, log).await?;
         }
-        let open: SeatSet = seats_at(&fork, turns).filter(|it| it.1.open).map(|it| it.0).collect();
-        self.with_first_passes(fork, open | left_open, Some(&log), lifetime).await
+        let first_passes = match log {
+            Some(log) => log.heritage.first_passes,
+            None if !fork.room.first_passes.is_empty() => fork.room.first_passes.clone(),
+            None => self.first_passes_in_format_3(id, &fork, turns).await?,
+        };
+        let seats = SeatSet::all(fork.spec.seats).iter().zip(players_at(&fork, turns));
+        let open = seats.filter(|(_, player)| player.is_none()).map(|(seat, _)| seat).collect();
+        self.with_first_passes(fork, open, &first_passes, lifetime).await
+    }
+
+    /// The fork that an earlier try has made with the key that is `sought`, if any. Its parent has no say in this.
+    async fn find_fork(&self, sought: &NewMatch) -> Result<Option<MatchStatus>> {
+        if sought.key.is_none() {
+            return Ok(None);
+        }
+        let not_made = Error::new(ProblemCode::NotFound, "no fork has that key");
+        match self.run_creation(sought.clone(), Making::Never(not_made)).await {
+            Err(error) if error.code() == ProblemCode::NotFound => Ok(None),
+            found => found.map(Some),
+        }
+    }
+
+    /// The generations of a fork's first passes. Format 3 does not store them, so they are worked out from its turns.
+    async fn first_passes_in_format_3(
+        &self,
+        parent: MatchId,
+        fork: &MatchStatus,
+        turns: TurnNumber,
+    ) -> Result<Vec<PassGeneration>> {
+        // A held fork gives out no turns, and may be waiting for the very players whose passes these are.
+        if (fork.held || fork.turns_lost || fork.room.turns < turns)
+            && let Ok(parent) = self.inspect(parent).await
+            && let Ok(log) = self.turns_of(&parent, Some(turns)).await
+        {
+            return Ok(log.heritage.first_passes);
+        }
+        let wanted = turns.min(fork.room.turns);
+        Ok(self.turns_of(fork, Some(wanted)).await?.heritage.first_passes)
     }
 
     pub(super) async fn inspect(&self, id: MatchId) -> Result<MatchStatus> {
@@ -68,6 +97,7 @@ impl Node {
     async fn plan_fork(&self, id: MatchId, request: &ForkRequest) -> Result<(NewMatch, Recorded)> {
         let parent = self.inspect(id).await?;
         // A bad request is refused before any turn is fetched.
+        request.ensure_players_are_known(&parent)?;
         new_match(&request.settings(&parent, &Heritage::default())?, None)?;
 
         let log = self.turns_of(&parent, request.turns).await?;
@@ -124,9 +154,9 @@ impl Node {
         fork: &MatchStatus,
         turns: TurnNumber,
     ) -> Result<Option<ArchivedSnapshot>> {
-        let seats = seats_at(parent, turns).zip(seats_at(fork, turns));
-        let reseated: SeatSet =
-            seats.filter(|(old, new)| old.1.player != new.1.player).map(|(old, _)| old.0).collect();
+        let (old, new) = (players_at(parent, turns), players_at(fork, turns));
+        let is_reseated = |seat: &Seat| old.get(seat.index()) != new.get(seat.index());
+        let reseated: SeatSet = SeatSet::all(fork.spec.seats).iter().filter(is_reseated).collect();
         for &snapshot in parent.archived_snapshots.iter().rev() {
             let turn = snapshot.claim.turn;
             let get = GetSnapshot(parent.id, turn);
@@ -142,10 +172,4 @@ impl Node {
         }
         Ok(None)
     }
-}
-
-/// A match's seats, without the assignments that its first `turns` do not hold.
-fn seats_at(status: &MatchStatus, turns: TurnNumber) -> impl Iterator<Item = (Seat, SeatResult)> {
-    let result = status.result.clone().unwrap_or_default();
-    SeatSet::all(status.spec.seats).iter().zip(result.as_of(turns).seats)
 }

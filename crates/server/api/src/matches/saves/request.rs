@@ -5,7 +5,7 @@ use ironfield_core_host::NewMatch;
 use ironfield_core_room::Heritage;
 use ironfield_protocol::api::{CreateMatch, MatchStatus};
 use ironfield_protocol::registration::{Policy, Registration};
-use ironfield_protocol::{CellId, Digest, MatchId, MatchSpec, TurnNumber};
+use ironfield_protocol::{CellId, CutOffReason, Digest, MatchId, MatchSpec, TurnNumber};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -53,6 +53,19 @@ impl ForkRequest {
             cell: self.cell,
             region: self.region.clone(),
         })
+    }
+
+    /// Fails if the parent may have lost an official's commands, and the request leaves the players to it.
+    pub fn ensure_players_are_known(&self, parent: &MatchStatus) -> Result<()> {
+        let is_sealed = parent.cut_off.as_ref().is_some_and(|it| it.reason == CutOffReason::Sealed);
+        if is_sealed && self.players.is_none() {
+            return Err(Error::bad_request(
+                "the match was sealed, so its last turns, removals and substitutions may be lost: \
+                 give the fork's `players`, with null for each seat that must stay empty, or [] \
+                 if the match names none",
+            ));
+        }
+        Ok(())
     }
 
     /// The settings of the fork of `parent` that has this heritage.
