@@ -57,6 +57,23 @@ The loss is still recorded, and `close-cell` still asks about it, since a cell's
 
 The known issue `two-wipes` is of another kind, and stays: it is about a record that a power cut undoes, in a cell with any zones or none.
 
+## Blank disks: health and searches
+
+After a shared loss, searches named the cell as incomplete while `health` passed, if the cell had three zones. `health` could not tell one blank zone, which is promised to need
+no command, from blank disks in two. Both now read one record, and the hosts decide what goes into it.
+
+| Option | Verdict |
+|---|---|
+| Let `health` fail after any shared loss | It is one line, but a blank zone would then need an operator |
+| Record no loss within one zone, and change nothing else | Wrong, for the reason above: a zone that is cut off can found a group |
+| Also keep every group from being in one zone alone | Chosen |
+
+A group is founded with a voter in each of three zones, even if one of those is down, so its first commit needs two zones. The absent voter is replaced as usual, but no replacement
+puts the third replica in the zone of the other two. The register keeps every zone that a host has been in, since a blank disk may come back in another.
+
+It costs two things. A group that is founded while a zone is down has two copies until its third voter is replaced. And a zone that is alone founds no group.
+What is left takes a false statement: a zone that is cut off, told that both others are gone, and then wiped before anybody else hears of that.
+
 ## Measured
 
 `scripts/acceptance zone` fills six hosts with 14,724 players, at a lowered `--connections-max`, and takes a zone away twice. These are three runs on 24 cores of a quiet machine, in milliseconds.

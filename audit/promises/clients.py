@@ -259,7 +259,8 @@ class Client:
                 or sum(c.seat == self.seat for c in self.room.clients) > 1
                 and self.seat is not None
             )
-        self.note("bye", asked=link.began, node=link.node, why=why, detail=detail, explained=stray, next=self.next)
+        facts = {"why": why, "detail": detail, "explained": stray, "unwelcomed": link is not self.link}
+        self.note("bye", asked=link.began, node=link.node, next=self.next, **facts)
         if why == "Displaced":
             self.stop_racing(link.node)
         if why == "Ended" and detail.startswith(wire.CUT_OFF):

@@ -166,10 +166,13 @@ class LossChecks:
             self.expect("Q113", is_back, f"its disks are back, but its result is not: {describe(last)}")
 
     def check_telling(self) -> None:
+        # A sealed match welcomes nobody, and only a client that is welcomed is owed its turns.
+        was_sealed = any((call["status"].get("cut_off") or {}).get("reason") == "sealed" for call in self.answers)
         for bye in self.byes:
             kept = int(bye["detail"].removeprefix(CUT_OFF).split()[0].rstrip(",.;"))
             self.expect("Q112", kept >= self.stake["floor"], f"{bye['c']} was told '{bye['detail']}'")
-            self.expect("Q114", bye["next"] >= kept, f"{bye['c']} had {bye['next']} turns when told '{bye['detail']}'")
+            is_whole = bye["next"] >= kept or bye.get("unwelcomed", False) and was_sealed
+            self.expect("Q114", is_whole, f"{bye['c']} had {bye['next']} turns when told '{bye['detail']}'")
         finals = [call["status"] for call in self.answers if is_final(call["status"])]
         for reader in ("steady", "fresh") if finals and not self.denials else ():
             best = max((rank(status) for who, status in self.feed if who == reader), default=-1)

@@ -1,6 +1,6 @@
 # `health` passed while searches waited for an order, and that order could come too early
 
-**State:** fixed, but for `health` in a cell of three zones, which is `zones-hide-an-untraced-loss`. **Found by:** a review of the known issues, and an independent test of the operator's tools.
+**State:** fixed. [A later change](../zones.md#blank-disks-health-and-searches) ended the exception for cells of three zones. **Found by:** a review of the known issues, and an independent test of the operator's tools.
 
 ## How it showed
 

@@ -358,6 +358,9 @@ pub enum ToEdge<'a> {
     },
     /// This connection's player has had turns that the match has lost, and must be sent away.
     OtherHistory { feed: FeedId, seat: Seat, conn: u64 },
+    /// The match's group is sealed, and it is cut off with this many `turns`. The orders that revoked some of its passes
+    /// may be lost, so no client is welcomed. This comes just before `Opened`.
+    Sealed { needs: Needs<4>, feed: FeedId, turns: TurnNumber },
 }
 
 /// Why a host closed a feed.

@@ -25,6 +25,7 @@ pub mod status;
 pub mod tombstones;
 pub mod untraced;
 mod witnesses;
+mod zones;
 
 use crate::api::call::{Health, HostView};
 use crate::cell::contact::{Contact, Probe};

@@ -167,8 +167,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     for problem in other_keys(&own_key_digests(&args.remote)?, &cluster.key_digests) {
         problem.add_to(&mut cluster.problems, &mut cluster.problem_names);
     }
-    // A zone may return on blank disks with no command, and what is left in doubt then looks the same.
-    if cluster.untraced_loss && !has_zones(&cluster) {
+    if cluster.untraced_loss {
         let problem = ProblemName::GroupsUntraced.says(Problem::UNTRACED_LOSS);
         problem.add_to(&mut cluster.problems, &mut cluster.problem_names);
     }
@@ -285,9 +284,6 @@ fn print(cluster: &Cluster) {
         );
     }
     let has_zones = has_zones(cluster);
-    if cluster.untraced_loss && has_zones {
-        println!("\n{}", Problem::UNTRACED_LOSS);
-    }
     match problems.is_empty() {
         true if has_zones => {
             println!("\nAll is well. It is safe to take one host away, or one whole zone.")

@@ -366,13 +366,14 @@ fn a_match_that_its_last_seat_in_play_has_left_need_not_resume() {
     });
 }
 
-/// The witness is cut off early. In some steps it could tell that the first backup is old, but not the second.
+/// The store is down, and the witness is cut off early. In some steps it could tell that the first backup is old, but not the second.
 #[test]
 fn a_second_restore_that_goes_beyond_every_witness_changes_no_turn() {
     let [wiped, restored, witness] = [0, 1, 2].map(Target::Machine);
     let total = sweep(3, 30, |cell, _| {
         cell.harm = Harm::Anything;
         cell.faults = vec![
+            fault(1000, Fault::ArchiveDown, LEADER, 8600),
             fault(5000, Fault::IsolateFromServers, witness, 6000),
             fault(9000, Fault::Damage(Damage::Wipe), wiped, 2500),
             fault(9000, Fault::Damage(Damage::Rollback), restored, 100),

@@ -71,6 +71,11 @@ impl Edge {
         let Some(client) = conn.client() else { return };
         let Cursor::Welcome(start) = client.stored_cursor else { return };
         let feed = &mut self.feeds[client.feed];
+        // An origin has to finish its broadcast.
+        let is_an_origin = client.role.player().is_none() && client.loaded == Some(EVERY_SNAPSHOT);
+        if let Some(turns) = feed.sealed_at.filter(|_| !is_an_origin) {
+            return self.disconnect(now, id, CloseReason::Ended, &cut_off_detail(turns));
+        }
         let head = feed.visible(client.role.urgency());
         let cursor = match start {
             Start::Turn(turn) => Cursor::Turn(turn),
@@ -95,7 +100,6 @@ impl Edge {
                 if feed.has_few_views() { limits::packets_per_s } else { spectator_packets_per_s };
             *packets_per_s = rate(spec.seats, spec.turn_hz);
             self.counts.spectator_packets += *packets_per_s as usize;
-            let is_an_origin = client.loaded == Some(EVERY_SNAPSHOT);
             let resumes = matches!(start, Start::Turn(1..));
             self.counts.spectators_arrived += u64::from(!is_an_origin && !resumes);
         }

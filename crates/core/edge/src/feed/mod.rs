@@ -97,6 +97,8 @@ pub struct Feed {
     /// Whether no turn will follow, and whether that is because the match was cut off.
     pub ended: bool,
     pub is_cut_off: bool,
+    /// How many turns were kept, if the host that the feed is open at has said that the match is sealed.
+    pub sealed_at: Option<TurnNumber>,
     /// Whether a host has said that only clients of version 2 can read its turns.
     pub needs_version_2: bool,
     /// How many turns of the spectator delay have been released since the match ended.
@@ -161,6 +163,7 @@ impl Feed {
             head: 0,
             ended: false,
             is_cut_off: false,
+            sealed_at: None,
             needs_version_2: false,
             lifted: 0,
             ring: Ring::default(),

@@ -92,6 +92,7 @@ impl Edge {
             | ToEdge::Pings { feed, .. }
             | ToEdge::Confirmed { feed }
             | ToEdge::CutOff { feed, .. }
+            | ToEdge::Sealed { feed, .. }
             | ToEdge::Receipt { feed, .. }
             | ToEdge::Page { feed, .. }
             | ToEdge::TurnsLost { feed, .. }
@@ -130,6 +131,7 @@ impl Edge {
                     due_in_ms.map(|ms| now + Duration::from_millis(ms.into()));
                 self.on_opened(now, key, route, spec, from..head, ended);
             }
+            ToEdge::Sealed { turns, .. } => self.feeds[key].sealed_at = Some(turns),
             ToEdge::Closed { why, .. } => self.on_closed(now, key, why),
             ToEdge::CutOff { .. } if self.feeds[key].state == FeedState::Opening(route) => {
                 self.feeds[key].cut_off(0);

@@ -182,6 +182,8 @@ impl Edge {
             return;
         }
         let route = self.feeds.route(key, host);
+        // Another replica may have the match's result.
+        self.feeds[key].sealed_at = None;
         let feed = &self.feeds[key];
         let from = if feed.spec.is_some() { Some(feed.ring.next()) } else { feed.first_wanted };
         let (players, standbys) = (Vec::from_iter(feed.players()), feed.standbys.clone());

@@ -23,6 +23,10 @@ fn cut_off(rig: &mut Rig, host: usize, turns: TurnNumber) {
     rig.host_says(host, &ToEdge::CutOff { feed, turns });
 }
 
+fn is_welcomed(rig: &Rig, client: usize) -> bool {
+    rig.clients[client].messages().iter().any(|it| matches!(it, ServerMessage::Welcome(_)))
+}
+
 fn told(rig: &Rig, client: usize) -> Option<TurnNumber> {
     match rig.clients[client].messages().last() {
         Some(ServerMessage::Bye { why: CloseReason::Ended, detail }) => turns_kept(detail),
@@ -102,6 +106,41 @@ fn everyone_gets_the_turns_that_were_kept_and_is_then_told_of_the_cut_off() {
     assert_eq!((rig.clients[player].turns(), told(&rig, player)), (run(0..40), Some(25)));
     for client in late.into_iter().chain([delayed]) {
         assert_eq!((rig.clients[client].turns(), told(&rig, client)), (run(0..25), Some(25)));
+    }
+}
+
+#[test]
+fn a_sealed_match_welcomes_nobody() {
+    let mut rig = Rig::new();
+    let early = rig.player(0, 0);
+    rig.wait_ms(20);
+    rig.play(20);
+    rig.save_empty(5);
+    rig.hosts[1].sealed_at = Some(25);
+    rig.elect(1);
+    let waiting = [rig.player(1, 0), rig.spectator(Start::Turn(0))];
+    rig.wait_ms(20);
+    cut_off(&mut rig, 1, 25);
+    let late = [rig.player(1, 0), rig.spectator(Start::Turn(0))];
+    rig.wait_ms(500);
+    assert_eq!((rig.clients[early].turns(), told(&rig, early)), (run(0..25), Some(25)));
+    for client in waiting.into_iter().chain(late) {
+        assert!(!is_welcomed(&rig, client) && rig.clients[client].turns().is_empty());
+    }
+    assert_eq!([waiting[1], late[0], late[1]].map(|it| told(&rig, it)), [Some(25); 3]);
+}
+
+#[test]
+fn a_seal_is_forgotten_if_the_feed_moves_to_a_replica_that_has_the_result() {
+    let mut rig = Rig::new();
+    rig.player(0, 0);
+    rig.wait_ms(20);
+    rig.hosts[1].sealed_at = Some(0);
+    for (host, is_sealed) in [(1, true), (0, false)] {
+        rig.elect(host);
+        let late = rig.player(1, 0);
+        rig.wait_ms(20);
+        assert_eq!(is_welcomed(&rig, late), !is_sealed);
     }
 }
 

@@ -2,7 +2,7 @@
 
 pub use ironfield_core_edge::*;
 pub use ironfield_protocol::client::*;
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, Needs};
 pub use ironfield_protocol::ticket::*;
 pub use ironfield_protocol::turn::{Event, Input, Turn, TurnWriter};
 pub use ironfield_protocol::upstream::*;
@@ -28,6 +28,8 @@ pub struct Host {
     pub cut_off: bool,
     /// The room has all the feeds that it may.
     pub full: bool,
+    /// It says that the match is sealed with this many turns.
+    pub sealed_at: Option<TurnNumber>,
     /// A seat whose first passes an official has revoked.
     pub revoked: Option<Seat>,
     pub feed: Option<FeedId>,
@@ -356,6 +358,10 @@ impl Rig {
             }
             ToHost::Open { feed, .. } => {
                 self.hosts[host].feed = Some(feed);
+                if let Some(turns) = self.hosts[host].sealed_at {
+                    let needs = Needs::met_by(Format::NEWEST).unwrap();
+                    self.host_says(host, &ToEdge::Sealed { needs, feed, turns });
+                }
                 let head = self.log.len() as u32;
                 let ended =
                     self.log.last().is_some_and(|turn| Turn::parse(turn).unwrap().is_last());

@@ -223,7 +223,7 @@ pub enum Refusal {
     Sealed,
     /// The match's group does not know it, but has had a hold. This stands only if the archive lacks it too.
     #[error(
-        "no disk or archive has the match, but its hosts have all restarted, and cannot rule out that they are on backups from before it was created"
+        "no disk or archive has the match, but its hosts have all restarted: it may not have finished loading by then, or their disks may be from before it was created"
     )]
     MayBeLost,
 }

@@ -52,7 +52,8 @@ pub fn leader(cell: &mut Cell, now: Time, rng: &mut Rng) -> Result<NodeId, Refus
 }
 
 /// Chooses the replicas of a group that this host founds, with `home` first. A majority are working hosts with room,
-/// and so is the last if such a host is left. A slow host is taken only for want of any other.
+/// and so is the last if such a host is left. A slow host is taken only for want of any other. In a cell of three
+/// zones each is in a different one, even if that is down, so no zone can start a group without the others' knowledge.
 ///
 /// `siblings` are the other groups whose home is this host. Their successors are spread evenly, so
 /// that this host's load spreads over the cell when it dies.
@@ -66,16 +67,20 @@ pub fn members(
     if cell.awaits_admission(cell.me) {
         return None;
     }
-    let mut voters = vec![home];
+    let (mut voters, needs_three_zones) = (vec![home], cell.has_two_other_zones_than(home));
     for place in 1..REPLICAS {
         let mut taken = BTreeMap::new();
         for &host in siblings.iter().flat_map(|other| other.voters.iter().skip(1).take(place)) {
             *taken.entry(host).or_insert(0) += 1;
         }
-        let spare = spare(cell, now, rng, &voters, |host| taken.get(&host).copied());
+        let is_in_a_used_zone = |&host: &NodeId| {
+            needs_three_zones && voters.iter().any(|&it| cell.zone_of(it) == cell.zone_of(host))
+        };
+        let unfit = Vec::from_iter(cell.hosts().map(|(id, _)| id).filter(is_in_a_used_zone));
+        let spare = spare_except(cell, now, rng, &voters, &unfit, |host| taken.get(&host).copied());
         let has_majority = voters.len() > REPLICAS / 2;
         let stand_in = if has_majority { absent } else { slow };
-        voters.push(spare.or_else(|| stand_in(cell, now, &voters))?);
+        voters.push(spare.or_else(|| stand_in(cell, now, &voters, &unfit))?);
         if has_majority && spare.is_none() {
             cov_mark::hit!(founded_with_an_absent_voter);
         }
@@ -118,9 +123,10 @@ pub fn spare_except<K: Ord>(
 }
 
 /// Chooses the quickest of the degraded hosts that have room, and still save what they are sent.
-fn slow(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
+fn slow(cell: &Cell, now: Time, beside: &[NodeId], unfit: &[NodeId]) -> Option<NodeId> {
     let able = admitted(cell).filter(|&(id, peer)| {
         cell.is_merely_slow(now, id)
+            && !unfit.contains(&id)
             && !peer.status.full
             && closeness(cell, beside, &peer.member).is_some()
     });
@@ -137,13 +143,13 @@ fn slow(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
 /// only once both other voters have saved its name. Any other would count at once, and is about to be admitted.
 ///
 /// One that is being decommissioned may be removed at any moment, unless too few hosts would stay.
-fn absent(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
+fn absent(cell: &Cell, now: Time, beside: &[NodeId], unfit: &[NodeId]) -> Option<NodeId> {
     let stays = |host| cell.register.departures.requested().all(|it| it != host);
     let needs_all = cell.hosts().filter(|&(id, _)| stays(id)).count() < REPLICAS;
     let ranked = cell.hosts().filter(|&(id, _)| needs_all || stays(id)).filter_map(|(id, peer)| {
         let is_given_up = cell.health(now, id) == Health::GivenUp;
         let is_unknown = cell.incarnation_of(id) == Incarnation::default();
-        if cell.awaits_admission(id) && !is_unknown && !cell.is_lost(id) {
+        if unfit.contains(&id) || cell.awaits_admission(id) && !is_unknown && !cell.is_lost(id) {
             return None;
         }
         let closeness = closeness(cell, beside, &peer.member)?;
@@ -159,8 +165,8 @@ fn absent(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
     ranked.min().map(|(.., id)| id)
 }
 
-/// A voter, other than this host, that shares a machine with another although the cell now has enough
-/// machines. A cell that has grown from fewer has such voters.
+/// A voter, other than this host, that shares a machine with another, or a zone with both, although the cell now
+/// has enough of those. A cell that has grown from fewer has such voters.
 pub fn crowding(cell: &Cell, voters: &[NodeId]) -> Option<NodeId> {
     voters.iter().copied().filter(|&host| host != cell.me).rfind(|&host| {
         let others: Vec<_> = voters.iter().copied().filter(|&other| other != host).collect();
@@ -207,7 +213,11 @@ fn closeness(cell: &Cell, beside: &[NodeId], host: &Member) -> Option<(bool, boo
     // A cell with fewer machines than replicas is a development setup, where replicas have to share
     // a machine.
     let machines = || cell.hosts().map(|(_, peer)| &peer.member.machine).collect::<BTreeSet<_>>();
-    let is_allowed = !beside.contains(&host.id) && (!shares_machine || machines().len() < REPLICAS);
+    let fills_a_zone = others().filter(|other| other.zone == host.zone).count() >= REPLICAS - 1
+        && cell.has_two_other_zones_than(host.id);
+    let is_allowed = !beside.contains(&host.id)
+        && !fills_a_zone
+        && (!shares_machine || machines().len() < REPLICAS);
     is_allowed.then_some((shares_machine, shares_zone))
 }
 

@@ -42,6 +42,9 @@ pub struct Register {
     pub disbanded_after_holds: BTreeMap<GroupId, Vec<Vintage>>,
     #[serde(default, with = "OptionalSince::<3>")]
     pub sealed_holdings: SealedHoldings,
+    /// Every zone that each host has been in, since a blank disk may return in another than the lost one was in.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub zones: BTreeMap<NodeId, BTreeSet<String>>,
 }
 
 /// The group that holds the cell's idempotency keys.
@@ -88,6 +91,9 @@ impl Register {
         self.decisions.merge(other.decisions);
         self.untraced.merge(other.untraced);
         self.ages.merge(&other.ages);
+        for (host, zones) in other.zones {
+            self.zones.entry(host).or_default().extend(zones);
+        }
         self.sealed.extend(other.sealed);
         self.sealed_holdings.merge(other.sealed_holdings);
         for (group, vintages) in other.disbanded_after_holds {
@@ -112,9 +118,10 @@ impl Register {
             departures,
             disbanded_after_holds,
             sealed_holdings,
+            zones,
         } = self;
         (departures, disbanded_after_holds) != (&other.departures, &other.disbanded_after_holds)
-            || *sealed_holdings != other.sealed_holdings
+            || (sealed_holdings, zones) != (&other.sealed_holdings, &other.zones)
             || (founding, key_group, incarnations, sealed)
                 != (&other.founding, &other.key_group, &other.incarnations, &other.sealed)
             || (first_heard, admissions, decisions, untraced)

@@ -66,6 +66,15 @@ impl SealedHoldings {
         self.held.entry((group, host)).or_insert((Default::default(), holding));
     }
 
+    /// The log that each host has of this group.
+    pub fn logs(&self, group: GroupId) -> impl Iterator<Item = (NodeId, Prefix)> {
+        let held = self.held.range((group, NodeId(0))..=(group, NodeId(u32::MAX)));
+        held.filter_map(|(&(_, host), &(_, holding))| match holding {
+            SealedHolding::Log(prefix) => Some((host, prefix)),
+            _ => None,
+        })
+    }
+
     pub fn note_archived(&mut self, group: GroupId, prefix: Prefix) {
         if !self.is_archived(group, prefix) {
             self.archived.entry(group).or_default().insert(prefix);

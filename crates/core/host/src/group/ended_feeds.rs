@@ -5,6 +5,7 @@ use crate::feeds::{Feed, Page};
 use crate::group::command::Slot;
 use crate::group::state::State;
 use ironfield_core_room::{Sequencer, UploadPolicy};
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, ToEdge, ToHost};
 use ironfield_protocol::{MatchId, TurnNumber};
 
@@ -17,6 +18,11 @@ pub fn open(feed: Feed, room: MatchId, from: Option<TurnNumber>, state: &State, 
     if !hosted.room.spec().fits(cx.out.edge_format(feed.edge)) {
         let why = FeedCloseReason::Overloaded;
         return cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why });
+    }
+    if let Some((cut_off, needs)) =
+        hosted.cut_off.as_ref().zip(Needs::met_by(cx.out.edge_format(feed.edge)))
+    {
+        cx.out.edge(feed.edge, &ToEdge::Sealed { needs, feed: feed.id, turns: cut_off.turns });
     }
     cx.feeds.rooms.insert(feed, (room.group(), slot));
     feed.tell_of_match(state, hosted, from, None, hosted.room.new_withdrawals(&mut 0), cx);

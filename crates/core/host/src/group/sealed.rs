@@ -60,7 +60,13 @@ pub struct Sealed {
 }
 
 impl Sealed {
-    pub fn new(id: GroupId, log: Log, cx: &mut Context) -> Result<Sealed, Unreadable> {
+    pub fn new(id: GroupId, mut log: Log, cx: &mut Context) -> Result<Sealed, Unreadable> {
+        // The longest log has the most orders, so it must not keep fewer turns than a shorter one would.
+        for (_, Prefix { last, commit, .. }) in cx.cell.register.sealed_holdings.logs(id) {
+            if log.contains(last) {
+                log.hard_state.commit = log.hard_state.commit.max(commit.min(last.index));
+            }
+        }
         let committed = committed_state(id, &log, cx)?;
         let (whole, made) = replay(id, &log, log.last().index, cx.formats.newest)?;
         let last_turns = LastTurns::between(&committed, &whole);
@@ -149,6 +155,19 @@ impl Sealed {
         cx.now - self.began < wait
     }
 
+    /// Whether a running host has a longer log, and is about to archive it. That may have orders which this one lacks,
+    /// and of two cut-offs with the same turns the archive keeps the first.
+    fn awaits_a_longer_log(&self, cx: &Context) -> bool {
+        let holdings = &cx.cell.register.sealed_holdings;
+        holdings.logs(self.id).any(|(host, prefix)| {
+            prefix.last > self.log.last()
+                && host != cx.me()
+                && !holdings.is_archived(self.id, prefix)
+                && !cx.cell.is_silent(cx.now, host)
+                && cx.cell.get(host).is_some_and(|it| !it.status.seeks_sealed_turns)
+        })
+    }
+
     /// The answer to a call about this match, unless no replica that runs has it.
     pub fn refusal(&self, room: MatchId, cx: &Context) -> Option<Refusal> {
         match (self.outranked_by(cx), self.state.find(room)) {
@@ -188,6 +207,9 @@ impl Sealed {
             return;
         }
         self.seek_lost_turns(cx);
+        if self.awaits_a_longer_log(cx) {
+            return;
+        }
         let now = cx.now;
         for (&room, due) in self.unarchived.iter_mut().filter(|(_, due)| now >= **due) {
             let Ok((_, hosted)) = self.state.find(room) else { continue };

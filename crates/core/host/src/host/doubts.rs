@@ -86,7 +86,8 @@ impl Host {
         let has_settled =
             cell.has_seen_its_key_group_led() && cell.has_led_replicas_everywhere(now);
         if is_founder || has_settled {
-            if !is_founder && doubt.is_shared && doubt.loss != Loss::Unconfirmed {
+            let is_shared = doubt.is_shared && !cell.is_one_zone_with(&doubt.shared_with);
+            if !is_founder && is_shared && doubt.loss != Loss::Unconfirmed {
                 cov_mark::hit!(two_disks_forgot_together);
                 tracing::warn!(
                     "two disks have forgotten together, so a group may be gone without a trace"
@@ -133,7 +134,10 @@ impl Host {
             return;
         }
         self.cx.wal.amend_doubt(|doubt| {
-            doubt.is_shared |= loss == Loss::Undated || !doubt.cleared.contains(&host);
+            if loss == Loss::Undated || !doubt.cleared.contains(&host) {
+                doubt.is_shared = true;
+                doubt.shared_with.insert(host);
+            }
         });
     }
 }

@@ -12,6 +12,7 @@ use crate::raft::members::REPLICAS;
 use crate::storage::doubt::Loss;
 use crate::wire::PeerMessage;
 use ironfield_core_room::Sequencer;
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use std::time::Duration;
 
@@ -43,6 +44,10 @@ impl Host {
         }
         self.periodic.next_status = now + STATUS_EVERY;
         self.cx.check_network();
+        // A host of format 3 may found a group within one zone.
+        if Needs::<4>::met_by(self.cx.formats.in_use).is_some() {
+            self.cx.cell.record_zone();
+        }
         self.review_doubt();
         self.share_doubt();
         self.ask_witness();

@@ -5,7 +5,7 @@ use crate::api::call::{Call, CallId, LABEL_BYTES_MAX, Refusal, Reply};
 use crate::feeds::Feed;
 use crate::group::command::{self, Command, Slot};
 use crate::group::idempotency::TiedKey;
-use crate::group::state::{Hosted, Outcome};
+use crate::group::state::{Hosted, LOST_IN_A_RESTART, Outcome};
 use crate::interface::InArchive;
 use crate::leader::state::{Leading, Led};
 use crate::leader::waiters::{Asker, Operation, Waiter, close};
@@ -115,7 +115,7 @@ impl Leading<'_> {
                 if !self.is_known_to_be_unarchived(id) {
                     return Err(Refusal::Unavailable);
                 }
-                let why = "the match was cut off, and none of its turns was kept: its hosts have gone back to disks from before it was created";
+                let why = LOST_IN_A_RESTART;
                 let command = self.give_up_lost(id);
                 if command.is_some() && self.state.lost_count() >= LOST_MAX {
                     return Err(Refusal::Unavailable);

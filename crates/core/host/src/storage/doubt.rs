@@ -2,6 +2,7 @@
 
 use crate::cell::incarnation::Incarnation;
 use ironfield_protocol::NodeId;
+use ironfield_protocol::format::OptionalSince;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -23,6 +24,9 @@ pub struct Doubt {
     pub may_be_restored: bool,
     /// Set if the disk of a host that was not cleared has forgotten too.
     pub is_shared: bool,
+    /// Those hosts.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub shared_with: BTreeSet<NodeId>,
 }
 
 /// When a disk forgot something.

@@ -258,7 +258,10 @@ impl Wal {
 
     /// Writes that this blank disk is a new host's, and knows nothing of the incarnations before `fence`.
     pub fn begin_anew(&mut self, fence: Incarnation) {
-        self.amend_doubt(|doubt| (doubt.loss, doubt.is_shared) = (Loss::Unconfirmed, false));
+        self.amend_doubt(|doubt| {
+            (doubt.loss, doubt.is_shared) = (Loss::Unconfirmed, false);
+            doubt.shared_with.clear();
+        });
         self.notes.host.owned_up = fence.max(self.notes.host.owned_up);
         self.note_host();
     }

@@ -2,6 +2,7 @@
 //! breaks one thing in it.
 
 use ironfield_core_host::*;
+use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::upstream::{Epoch, FeedId, ToEdge, ToHost, Urgency};
@@ -122,6 +123,10 @@ pub struct Cell {
     pub evidence: BTreeSet<EvidenceId>,
     /// The turns of each prefix that was archived, in order. Those of the watched match are checked.
     pub prefixes: Vec<(MatchId, u32)>,
+    /// The status of each cut-off. The archive keeps the first that comes with a number of turns.
+    pub cut_off_statuses: BTreeMap<(MatchId, u32), MatchStatus>,
+    /// The turns that were kept, for each time that a feed was told of a seal.
+    pub seals: Vec<u32>,
     /// Changes the settings of every host that starts from now on.
     pub configure: Option<fn(&mut Config)>,
     /// Each turn that reached the edge, and when it first did.
@@ -580,6 +585,7 @@ impl Cell {
                     (0..spec.seats).for_each(|seat| self.claim(from, Seat(seat), next_turn));
                 }
             }
+            ToEdge::Sealed { turns, .. } => self.seals.push(turns),
             ToEdge::CutOff { turns, .. } => self.cut_offs.push(turns),
             ToEdge::Attached { conn: RETURNING, .. } => {}
             ToEdge::Page { turns, .. } => {
@@ -660,7 +666,7 @@ impl Cell {
             Job::Archive(recording) => {
                 let (room, ok) = (recording.status.id, !self.archive_is_down);
                 let Recording { status, segments: numbers, tail } = *recording;
-                if let Some(cut_off) = status.cut_off.filter(|_| ok) {
+                if let Some(cut_off) = status.cut_off.as_ref().filter(|_| ok) {
                     let mut turns = Vec::new();
                     for number in numbers.into_iter().filter(|_| !status.turns_lost) {
                         let id = SegmentId { group: room.group(), number };
@@ -683,6 +689,7 @@ impl Cell {
                         assert!(agrees, "a prefix differs from the turns that were delivered");
                     }
                     self.prefixes.push((room, cut_off.turns));
+                    self.cut_off_statuses.entry((room, cut_off.turns)).or_insert(status.clone());
                 }
                 self.archived.extend(ok.then_some(room));
                 self.replays.extend((ok && !status.turns_lost).then_some(room));

@@ -872,6 +872,11 @@ fn a_loading_that_a_power_cut_has_interrupted_is_given_up_after_ten_minutes() {
     assert!(story.call(Call::Inspect(id)).is_ok());
     story.cell.idle_s(30);
     assert!(story.call(Call::Inspect(id)).is_err(), "it is still loading");
+    let refusal = story.call(Call::Inspect(id)).unwrap_err();
+    assert!(refusal.to_string().contains("had not finished loading"), "{refusal}");
+    let (spec, (label, registration)) = (story.status().spec, Default::default());
+    let retry = story.call(Call::Create { id, spec, label, recorded: true, registration });
+    assert!(retry.unwrap_err().to_string().contains("had not finished loading"));
 }
 
 #[test]

@@ -40,6 +40,7 @@ mod untraced;
 mod uploader;
 mod uploads;
 mod witness;
+mod zones;
 
 use cell::{Cell, Disk, MATCH_BYTES_MAX, create_call};
 use ironfield_core_host::{Call, Input, Refusal, Reply};

@@ -143,9 +143,7 @@ fn a_search_is_incomplete_while_a_group_may_be_gone_without_a_trace() {
     until("all is well", || lab.run(1, "admin health").status.success().then_some(()));
 }
 
-/// The known issue `zones-hide-an-untraced-loss`.
 #[test]
-#[should_panic(expected = "it is no problem")]
 fn health_fails_once_disks_of_different_zones_have_forgotten_together() {
     let flags = ["a", "b", "c"].map(|zone| format!("{HASTY} --zone={zone}"));
     let mut lab = Lab::new(false).with_hosts(flags.each_ref().map(String::as_str));

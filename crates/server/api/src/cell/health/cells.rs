@@ -1,6 +1,6 @@
 //! The health and room of every cell, in one answer.
 
-use super::{Evidence, Problem, ProblemName, texts_and_names, zones};
+use super::{Evidence, Problem, ProblemName, texts_and_names};
 use crate::rpc::Rpc;
 use crate::rpc::resource::Resource;
 use crate::{Node, Result};
@@ -71,9 +71,7 @@ impl Rpc for Summarize {
                     "Node {id} has the `region` {own:?}, but the cell is in {cells:?}."
                 )))
             });
-        // A zone may return on blank disks with no command, and what is left in doubt then looks the same.
-        let is_untraced = evidence.cores().any(|(_, core)| core.untraced != 0)
-            && zones::survivable(&evidence).is_empty();
+        let is_untraced = evidence.cores().any(|(_, core)| core.untraced != 0);
         let untraced =
             is_untraced.then(|| ProblemName::GroupsUntraced.says(Problem::UNTRACED_LOSS));
         let (problems, problem_names) =
