@@ -4,7 +4,7 @@
 misreading of a promise could be in the server and in its checks alike. A reviewer who had written none
 of it listed the promises ([docs/guarantees.md](../docs/guarantees.md)), wrote a client from the
 documents alone, and recorded a cluster under load and faults:
-[`audit/independent`](../audit/independent/README.md).
+`audit/independent`, which has since been merged into [`audit/promises`](../audit/promises/README.md).
 
 ## What is run
 

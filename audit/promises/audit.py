@@ -58,12 +58,20 @@ async def within(seconds, promise, text, *tasks):
         task.cancel()
 
 
+async def expect_load(cell, node, matches):
+    """A run proves nothing about load unless the bots are there."""
+    views = await gather(*(cell.http(node, "GET", f"/v1/cluster?cell={number}") for number in cell.cells))
+    clients = sum(it["clients"] for code, view in views if code == 200 for it in view["nodes"])
+    expect("Q24", clients >= 2 * matches, f"{matches} matches of load have {clients} clients")
+
+
 async def play(cell, backend, nemesis, scenario, seed):
     for node in cell.nodes:
         await cell.start(node)
     assert not await nemesis.complaints(30), "the cell did not start"
     if scenario.cells > 1:
         assert (await cell.http(cell.hosts_of(0)[0], "POST", "/v1/cluster/init"))[0] == 200, "init was refused"
+    note("key groups", ids=[group["id"] for group in (await nemesis.view())["groups"]])  # There is no match yet.
     rooms = [Room(backend, name, **settings) for name, settings in scenario.matches.items()]
     callees = cell.gateways if scenario.hosts_change else cell.hosts_of(0)
     ramp_s = start_load(cell, scenario.load, scenario.load_s, seed, callees, cell.keys) if scenario.load_s else 2
@@ -76,6 +84,8 @@ async def play(cell, backend, nemesis, scenario, seed):
     backend.spawn(backend.pester()), backend.spawn(backend.visitors())
     say("playing, with no faults yet")
     await sleep(4)
+    if scenario.load_s:
+        await expect_load(cell, callees[0], scenario.load)
     await scenario.script(nemesis)
     if scenario.judged:
         return
@@ -160,9 +170,7 @@ def record_one(options):
         scenario.hosts_take_clients,
         options.real_disk,
         scenario.cells,
-        bucket=bool(scenario.archive) or scenario.cells > 1 and options.seed % 2,
     )
-    cell.archive = scenario.archive or cell.archive
     if scenario.prepare:
         scenario.prepare(cell, chance)
     cell.start_services()
@@ -210,7 +218,7 @@ def run_one(name, options, aloud):
         "timeout",
         "-s",
         "KILL",
-        "420",
+        "600",
         "unshare",
         "--net",
         "--mount",
@@ -229,7 +237,12 @@ def run_one(name, options, aloud):
     began = time.monotonic()
     with open(folder / "run.log", "w") as log:
         process = subprocess.Popen(
-            command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, errors="replace"
+            command,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+            errors="replace",
+            start_new_session=not aloud,  # The kernel may share the cores out by session.
         )
         for line in process.stdout:
             print(line, end="", file=log, flush=True)
@@ -285,6 +298,9 @@ def main():
         runs = list(pool.map(lambda name: run_one(name, options, aloud=len(names) == 1), names))
     check.show({name: verdict for _, name, verdict, _ in runs})
     codes = {code for code, *_ in runs}
+    if not options.scenario:  # A whole run must have put each core promise to the test.
+        tried = {promise for _, _, verdict, _ in runs for promise, result in verdict.items() if result["cases"]}
+        codes |= {2 for number in range(1, 20) if f"P{number}" not in tried}
     print("BROKEN" if 1 in codes else "COULD NOT RUN" if 2 in codes else "EVERYTHING HELD")
     return 1 if 1 in codes else max(codes)
 

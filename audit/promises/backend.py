@@ -68,8 +68,8 @@ class Backend:
         self.cell, self.seed, self.random = cell, seed, random.Random(f"backend {seed}")
         self.rooms, self.tasks, self.files, self.stopping, self.is_over = {}, set(), {}, False, False
         self.lives, self.readers = [], []
-        self.names_links = False  # whether players send the aside `Link`
         self.key_losses = []  # When each loss of disks was over, and the matches whose keys a sound disk had.
+        self.speaks_version_2 = False  # whether clients say so
         self.may_end = asyncio.Event()
         self.may_end.set()
 
@@ -307,7 +307,7 @@ class Room:
         self.clients, self.players, self.touched, self.replicas = [], [], {}, []
         self.id, self.leader, self.top, self.events = None, None, -1, set()
         self.ending = self.excused = self.paused = False
-        self.orders, self.advanced = 0, now()
+        self.orders, self.advanced, self.visitor = 0, now(), Client
         self.may_vanish = self.has_vanished = self.has_stopped = False
 
     def touch(self, *nodes):
@@ -394,8 +394,8 @@ class Room:
         code, answer = await self.order("passes", "/passes", {"spectators": 1, "ticket_ttl_s": TTL_S})
         return answer["passes"][0] if code == 200 else None
 
-    async def visit(self, seconds, view=None, kind=Client, **how):
-        view = view or await self.view()
+    async def visit(self, seconds, view=None, kind=None, **how):
+        view, kind = view or await self.view(), kind or self.visitor
         if view and not self.ending:
             visitor = kind(self, view, **how, **({"slow": True} if self.spec["spectator_delay_turns"] else {}))
             await sleep(seconds)
@@ -430,13 +430,14 @@ class Room:
             self.mark("resume")
 
     async def revoke(self, how, **where):
-        """The old player of seat 0 goes on trying its pass at every edge, like a thief."""
-        code, answer = await self.order(
-            how,
-            f"/seats/0/{how}",
-            {"player": "sub", "ticket_ttl_s": TTL_S} if how == "reissue" else None,
-            seat=0,
-            **where,
+        """The old player of seat 0 goes on trying its pass at every edge, like a thief.
+
+        Without its key and generation, a second try of a reissue would revoke the substitute's pass too.
+        """
+        body = {"player": "sub", "ticket_ttl_s": TTL_S, "pass_generation": 0}
+        request = (body, {"Idempotency-Key": f"reissue {self.name}"}) if how == "reissue" else ()
+        code, answer = await self.backend.insist(
+            how, self, "POST", f"{self.path}/seats/0/{how}", *request, seat=0, **where
         )
         if code == 200 and how == "reissue":
             generation = answer["status"]["result"]["seats"][0]["pass_generation"]

@@ -64,6 +64,7 @@ TITLES = {
     "Q23": "a match goes on from its replay",
     "Q24": "the Rust SDK over UDP",
     "Q25": "health means that a host can go",
+    "Q26": "damage is repaired",
     "Q27": "an order loses only what is gone",
     "Q28": "upgrades need no downtime",
     "Q30": "slow links stop nothing",
@@ -71,14 +72,22 @@ TITLES = {
     "Q34": "a full disk is not a crash",
     "Q35": "keys are rotated",
     "Q37": "an id has one process",
+    "Q38": "a key keeps to its scope",
+    "Q44": "a ticket opens what it names",
+    "Q46": "bad bytes get a Bye",
+    "Q49": "an agreed pause is granted",
+    "Q51": "a spectator's standby is idle",
+    "Q58": "a wrong request gets its 4xx",
     "Q61": "the runbook's commands work",
     "Q63": "a group that may have lost stops",
     "Q65": "retiring a cell loses nothing",
     "Q66": "moving the archive loses nothing",
     "Q67": "running nodes need no DNS",
+    "Q80": "no later turn for a revoked pass",
     "Q89": "etcd admits only the nodes",
     "Q90": "urgent traffic is marked",
     "Q91": "slow transfers are cut off",
+    "Q103": "an unsafe drain is refused",
     "Q111": "no cut-off without a loss",
     "Q112": "a cut-off is a prefix, and final",
     "Q113": "a match has one result",
@@ -94,6 +103,10 @@ TITLES = {
     "Q131": "caught up means caught up",
     "Q132": "a search says what it lacks",
     "Q133": "a broadcast is true and private",
+    "Q134": "players go to gateways first",
+    "Q135": "the backend is heard once",
+    "Q136": "a signal reaches only its seats",
+    "Q137": "a fork has its parent's turns",
 }
 TIMING = {"P7": 2000, "P8": 2100, "P10": 250, "P11": 250, "P12": 250, "Q19": 300}  # and what each allows, in ms
 REFUSED_START = re.compile(r"error: cannot (start the host|use the data directory).*Input/output error")
@@ -177,7 +190,7 @@ class Verdict:
         def was_injected(how, since, until):
             faults = (f for f in self.of["fault"] if "rule" in f and f["nodes"] == [stop["node"]])
             return any(
-                f["rule"]["how"] == how and f["rule"]["part"] != "archive" and f["t"] < until and since < f["until"]
+                f["rule"]["how"] == how and f["t"] < until and since < f["until"]
                 for f in faults
             )
 

@@ -1,16 +1,12 @@
-"""A recording client that does what docs/protocol.md says, over TLS or WebSocket, and its misbehaving kin.
-
-It began as a copy of audit/independent, so that a change to that does not change this check.
-"""
+"""A recording client that does what docs/protocol.md says, over TLS or WebSocket, and its misbehaving kin."""
 
 import asyncio
 import random
 from collections import deque
 
 import lz4.block
-from blake3 import blake3
-
 import wire
+from blake3 import blake3
 from record import expect, note, now, write
 from wire import action, sized, varint
 
@@ -33,13 +29,12 @@ class Link(asyncio.BufferedProtocol):
         self.dialing = asyncio.create_task(self.dial(edge))
 
     async def dial(self, edge):
-        host, port = (
-            edge["websocket" if self.client.websocket else "tls"].removeprefix("wss://").rstrip("/").rsplit(":", 1)
-        )
+        cell = self.client.room.cell
+        kind = "websocket" if self.client.websocket else "tcp" if cell.is_plaintext else "tls"
+        host, port = edge[kind].rpartition("://")[2].rstrip("/").rsplit(":", 1)
+        security = {} if cell.is_plaintext else {"ssl": cell.tls, "server_hostname": "node.ironfield.invalid"}
         try:
-            await asyncio.get_running_loop().create_connection(
-                lambda: self, host, int(port), ssl=self.client.room.cell.tls, server_hostname="node.ironfield.invalid"
-            )
+            await asyncio.get_running_loop().create_connection(lambda: self, host, int(port), **security)
         except OSError:
             self.open = False
 
@@ -204,10 +199,11 @@ class Client:
                 self.tried[edge["node"]] = now()
                 self.room.touch(edge["node"])
                 where = (0, self.next) if self.playing else (1, wire.ANY_TURN)
-                names_link = self.room.backend.names_links and self.seat is not None and self.playing and self.next
+                names_link = self.seat is not None and self.playing and self.next
                 aside = wire.last_link(self.chain) if names_link else b""
                 loaded = self.loaded if self.playing else wire.ANY_TURN
                 greeting = wire.hello(self.ticket, *where) + (b"" if loaded is None else wire.loaded(loaded)) + aside
+                greeting += wire.SPEAKS_VERSION_2 * self.room.backend.speaks_version_2
                 return self.tries.append(Link(self, edge, greeting))
 
     def on_welcome(self, link, message):
@@ -395,7 +391,7 @@ class Client:
         for outcome in outcomes:
             self.note("outcome", outcome=outcome.hex(), next=self.next)
         self.note("finish")
-        self.last_words = [*map(wire.outcome, outcomes), action(wire.FINISH)]
+        self.last_words = [*(wire.outcome(it, self.next) for it in outcomes), action(wire.FINISH)]
         for frame in self.last_words:
             self.send(frame)
 
@@ -629,12 +625,17 @@ class LateLiar(Client):
     """Every 50 turns it lies about a turn of 250 turns ago: as its first report, or as its second."""
 
     traits = CHEAT
+    age = 250
 
     def attest(self, n, state, vouch):
         if n % 100 != 60:
             super().attest(n, state, vouch)
-        if n % 50 == 10 and n > 250:
-            super().attest(n - 250, wire.forged(state), False)
+        if n % 50 == 10 and n > self.age:
+            super().attest(n - self.age, wire.forged(state), False)
+
+
+class LaterLiar(LateLiar):
+    age = 450
 
 
 class Hoarder(Client):
@@ -683,6 +684,13 @@ class Colluder(Client):
         super().attest(n, wire.forged(state) if forging else state, vouch)
         if forging and self.connected():
             self.upload(n)
+
+
+class Abstainer(Client):
+    """Honest, but its state is too large to upload, so it reports its hash and never vouches."""
+
+    def attest(self, n, state, vouch):
+        super().attest(n, state, False)
 
 
 class BadUploader(Client):

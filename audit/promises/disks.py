@@ -1,14 +1,12 @@
 """Scenarios about disks, most of which make system calls hang or fail through failing_disk.c."""
 
 import asyncio
-import os
-import stat
 from asyncio import gather, sleep
 from contextlib import asynccontextmanager
 from typing import NamedTuple
 
 from backend import Room
-from clients import Client, Diverger
+from clients import Client
 from record import calls, expect, note, now, say, wait_for
 
 
@@ -67,13 +65,10 @@ async def expect_a_result(nemesis, name, beside):
 
 
 async def hung_disk(nemesis):
-    """A leader's whole disk hangs; then only its segments' writes; then only its archive. Each must cost only that
-    host.
-    """
+    """A leader's whole disk hangs, and then only its segments' writes. Each must cost only that host."""
     for name, rule in {
         "disk": Rule("all", "", "hang"),
         "segments": Rule("sync", "data/segments", "hang"),
-        "archive": Rule("all", "archive", "hang"),
     }.items():
         host, *_ = await nemesis.backend.rooms["eight"].locate()
         beside = f"host {host}'s hung {name}"
@@ -87,10 +82,10 @@ async def hung_disk(nemesis):
 
 
 async def read_errors(nemesis):
-    """One host at a time cannot read what it has written. Then two hosts cannot open their copies of some replays."""
+    """One host at a time cannot read what it has written."""
     cell, chance = nemesis.cell, nemesis.random
     await sleep(8)  # Now there are segments, and archived matches.
-    for part, per_mille in chance.sample([("data/segments", 1000), ("archive", 1000), ("", 1000), ("", 200)], 4):
+    for part, per_mille in chance.sample([("data/segments", 1000), ("", 1000), ("", 200)], 3):
         host, *_ = await nemesis.backend.rooms["eight"].locate()
         async with nemesis.single(host), failing(nemesis, host, Rule("read", part, "fail", per_mille=per_mille)):
             from_the_seed = (room.visit(12) for room in nemesis.backend.live() if room.leader == host)
@@ -109,47 +104,6 @@ async def read_errors(nemesis):
         async with nemesis.single(host), failing(nemesis, host, rule):
             await nemesis.harm(chance.choice(["kill", "power"]), host, 0.5)
             await sleep(5)
-    await unopenable_copies(nemesis)
-
-
-async def unopenable_copies(nemesis):
-    """If health passes beside two bad copies of three, the third disk is lost, and the replays must still be there."""
-    cell, backend = nemesis.cell, nemesis.backend
-    *spoilt, sound = nemesis.random.sample(cell.hosts, 3)
-
-    def copies(host, room):
-        return list(cell.disk(host).glob(f"archive/replays/*/*/{room.id}.*"))
-
-    rooms = [
-        room
-        for room in list(backend.rooms.values())[:30]
-        if room.id and all(len(copies(h, room)) == 2 for h in cell.hosts)
-    ][:4]
-    assert rooms, "no match has been archived"
-    for host in spoilt:
-        for path in [] if nemesis.is_control else [path for room in rooms for path in copies(host, room)]:
-            path.chmod(path.stat().st_mode | stat.S_ISVTX)
-        set_rules(cell, host, [Rule("open_marked", "archive", "fail")])
-    for host in spoilt:  # A start begins a scrub.
-        async with nemesis.several():
-            await nemesis.harm("sigterm", host, 0.2)
-            problems = await nemesis.complaints(20)
-        if problems:
-            break
-    await sleep(8)
-    if not (problems or await nemesis.complaints(0)):
-        async with nemesis.single(sound):
-            await nemesis.harm("wipe", sound, 0.5)
-        for room in rooms:
-            fetch = backend.spawn(backend.insist(*room.download("replay")))
-            await asyncio.wait([fetch], timeout=5)
-            expect(
-                "Q25",
-                fetch.done() and fetch.result()[0] == 200,
-                f"health passed, host {sound} got an empty disk, and then the replay of {room.name} could not be had",
-            )
-    for host in spoilt:
-        cell.disk_rules(host).unlink()
     await nemesis.recovery()
 
 
@@ -226,30 +180,3 @@ async def full_disks(nemesis):
                 await sleep(4)
         await nemesis.recovery()
         await sleep(2)
-
-
-async def lone_copy(nemesis):
-    """A host writes a batch of the feed that it cannot copy, is killed, and comes back with that one file torn."""
-    cell = nemesis.cell
-
-    def batches(host):
-        return {path.relative_to(cell.disk(host)) for path in cell.disk(host).glob("archive/feed/*/*/*/*.json")}
-
-    def lone_batches(host):
-        return batches(host).difference(*(batches(other) for other in cell.hosts if other != host))
-
-    room = await Room(nemesis.backend, "diverges beside a closed port", [Client, Diverger]).open()
-    host, *_ = await room.locate()
-    async with nemesis.several():
-        async with nemesis.during("api_port", host):
-            await sleep(5)  # The divergence of turn 29 goes to the feed at once.
-            await cell.stop(host)
-            lone = lone_batches(host)
-        say(f"  host {host} is killed, and it alone has {len(lone)} batch(es)")
-        for path in [] if nemesis.is_control else lone:
-            os.truncate(cell.disk(host) / path, 40)
-        began = now()
-        await cell.start(host)
-        note("fault", began, until=now(), what="tear", nodes=[host])
-    await sleep(5)
-    await nemesis.recovery()

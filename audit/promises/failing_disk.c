@@ -2,8 +2,7 @@
  *
  *     CALL PART_OF_PATH HOW FROM_OFFSET PER_MILLE
  *
- * CALL is open, read, write, sync, rename, unlink, mkdir, list or stat; or "all"; or "open_marked", which is
- * the opening of a file that has the sticky bit. That mark stands for a bad inode: a new file has none.
+ * CALL is open, read, write, sync, rename, unlink, mkdir, list or stat; or "all".
  * HOW is "fail", for EIO, or "hang", which holds the call until the rule is taken away.
  * A read or write at an offset is hit only if it reaches beyond FROM_OFFSET.
  * The first hit makes the file $DISK_RULES.hit, so that a script can tell that its fault was met. */
@@ -26,14 +25,7 @@
 
 enum effect { NONE, FAIL, HANG };
 
-static bool is_marked(const char *path) {
-    struct statx about;
-    return syscall(SYS_statx, AT_FDCWD, path, 0, STATX_MODE, &about) == 0 && S_ISREG(about.stx_mode) &&
-           about.stx_mode & S_ISVTX;
-}
-
-static bool covers(const char *wanted, const char *call, const char *path) {
-    if (!strcmp(wanted, "open_marked")) return !strcmp(call, "open") && is_marked(path);
+static bool covers(const char *wanted, const char *call) {
     return !strcmp(wanted, "all") || !strcmp(wanted, call);
 }
 
@@ -65,7 +57,7 @@ static enum effect look_up(const char *call, const char *path, int fd, off_t end
         long long from;
         unsigned per_mille, dice;
         if (sscanf(line, "%31s %1023s %7s %lld %u", wanted, part, how, &from, &per_mille) != 5) continue;
-        if (!strstr(path, part) || end <= from || !covers(wanted, call, path)) continue;
+        if (!strstr(path, part) || end <= from || !covers(wanted, call)) continue;
         if (getrandom(&dice, sizeof dice, 0) < 0 || dice % 1000 >= per_mille) continue;
         note_hit(rules_path);
         return strcmp(how, "hang") ? FAIL : HANG;

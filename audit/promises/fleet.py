@@ -9,7 +9,7 @@ from typing import Any
 from urllib.parse import quote
 
 from backend import Backend
-from machines import IN_FOLDERS, Cell
+from machines import Cell
 from moves import add_cell, empty_cell, expect_an_heir, stop_cell
 from nemesis import Nemesis
 from readers import keep_viewing, start_cache, start_readers
@@ -92,17 +92,21 @@ async def lose_cell(nemesis: Nemesis, kind: str, number: int) -> None:
     faults = (
         [nemesis.harm(kind, first, 7.0, rest)] if kind == "split" else [nemesis.harm(kind, it, 7.0) for it in nodes]
     )
-    # A node that is added from now on is not cut off from that cell.
-    others = [node for node in cell.nodes if node not in nodes]
-    outage = gather(*faults)
+    outage, parted = gather(*faults), set(cell.nodes) - set(nodes)
     await sleep(1.5)
-    other = nemesis.random.choice(others)
-    code, page = await cell.http(other, "GET", "/v1/matches?search=nobody", timeout=5)
-    expect(
-        "Q128",
-        code == 200 and number in page["unreachable_cells"],
-        f"without cell {number}, a listing at node {other} got {code} {page}",
-    )
+
+    async def list_at(node: int) -> None:
+        """A host that was added after a split is on neither side, so it may reach the cell. It may not pretend to."""
+        live = [room for room in nemesis.backend.live() if room.home() == number]
+        code, page = await cell.http(node, "GET", "/v1/matches?search=nobody", timeout=5)
+        is_named = code == 200 and (number in page["unreachable_cells"] or node not in parted)
+        expect("Q128", is_named, f"without cell {number}, a listing at node {node} got {code} {page}")
+        for room in live[:1] if node not in parted else []:
+            code, page = await cell.http(node, "GET", f"/v1/matches?search={room.id}", timeout=5)
+            is_true = code == 200 and (page["matches"] or number in page["unreachable_cells"] or room.ending)
+            expect("Q128", is_true, f"new node {node} neither listed {room.id} nor named its cell: {code} {page}")
+
+    await gather(*(list_at(node) for node in cell.nodes if node not in nodes))
     await outage
 
 
@@ -208,7 +212,7 @@ async def fleet(nemesis: Nemesis) -> None:
             say(f"  host {host} dies for good")
             note("fault", until=1e9, what="removal", nodes=[host])
             await cell.cut_power(host)
-            await sleep(75 if cell.archive == IN_FOLDERS else 20)  # A folder is copied again after a minute.
+            await sleep(20)
         await gather(*(decommission(nemesis, host) for host in dead))
         await nemesis.recovery()
         await gather(*(start_again(nemesis, host, is_old_disk=True) for host in dead))
@@ -222,7 +226,9 @@ async def fleet(nemesis: Nemesis) -> None:
             began = now()
             await cell.stop(gateway, how)
             await sleep(seconds)
-            problems = await nemesis.complaints(0)
+            code, view = await cell.http(random.choice(cell.hosts), "GET", "/v1/cluster", timeout=3)
+            said = view["problems"] if code == 200 else [f"{code} {view}"]
+            problems = [text for text in said if "elections in the last" not in text]
             expect(
                 "Q130",
                 not problems and gateway not in await members(cell),

@@ -11,7 +11,8 @@ def start_load(cell, matches, seconds, seed, nodes, keys):
     """It calls the API of `nodes`. Returns the seconds until all its matches have been made."""
     ramp_s = 4 + matches // 100
     start = int(time.time()) + ramp_s + 1
-    (cell.folder / "hosts").write_text("".join(f"https://{address(node)}:7000\n" for node in nodes))
+    scheme = "http" if cell.is_plaintext else "https"
+    (cell.folder / "hosts").write_text("".join(f"{scheme}://{address(node)}:7000\n" for node in nodes))
     note("load", (start - record.ORIGIN_UNIX) * 1000)
     cell.load = cell.spawn(
         "league",

@@ -14,17 +14,12 @@ from typing import Any
 import wire
 from backend import Backend, Room
 from clients import Client
-from machines import IN_BUCKET, IN_FOLDERS, Cell
+from machines import Cell
 from mistakes import stopped_groups
 from nemesis import Nemesis
 from record import calls, expect, note, now, say, wait_for
 
 Floors = dict[str, int]
-
-
-def choose_archive(cell: Cell, chance: random.Random) -> None:
-    cell.archive = chance.choice([IN_BUCKET, IN_FOLDERS])
-    say(f"the archive is {cell.archive}")
 
 
 def spread_over_zones(cell: Cell, _: random.Random) -> None:
@@ -179,8 +174,7 @@ async def given_up(nemesis: Nemesis) -> None:
                 await sleep(3)
                 say(f"  {kind} {a} and {b}")
                 await gather(cell.cut_power(a), cell.cut_power(b))
-                # Newer files in folders may be on those disks alone.
-                safe = results_before(now() if cell.archive == IN_BUCKET else began - 4000)
+                safe = results_before(now())
                 unsafe = [room for room in backend.rooms.values() if room.name not in safe]
                 staked = put_at_stake([] if nemesis.is_control else unsafe, floors, "sealed")
                 # So many clients that dial in vain would take all of the recorder's time. In a control their matches
@@ -203,12 +197,11 @@ async def given_up(nemesis: Nemesis) -> None:
         await sleep(15)
 
 
-async def seal(nemesis: Nemesis) -> None:
+async def seal(nemesis: Nemesis, disks_return: bool = True, then_power_fails: bool = False) -> None:
     """Two hosts of five die with the newest turns and results. The operator gives them up and seals the groups that
     stop, and the league resumes their matches. Then the two return with their disks.
     """
     cell, backend = nemesis.cell, nemesis.backend
-    backend.names_links = True
     backend.spawn(give_up_traceless_groups(backend))
     rooms = await open_duels(backend, "at stake", 24)
     await sleep(5)
@@ -226,10 +219,10 @@ async def seal(nemesis: Nemesis) -> None:
             await asyncio.wait([*ends, backend.spawn(sleep(1))], timeout=10)
             say(f"  hosts {a} and {b} die")
             await gather(cell.cut_power(a), cell.cut_power(b))
-            safe = results_before(now() if cell.archive == IN_BUCKET else began - 4000)
+            safe = results_before(now())
             unsafe = [room for room in backend.rooms.values() if room.name not in safe]
             on_both = [room for room in unsafe if not room.replicas or {a, b} <= set(room.replicas)]
-            staked = put_at_stake([] if nemesis.is_control else on_both, floors, "sealed", disks_return=True)
+            staked = put_at_stake([] if nemesis.is_control else on_both, floors, "sealed", disks_return)
         await sleep(3)
         if not nemesis.is_control:
             for host in (a, b):
@@ -240,10 +233,16 @@ async def seal(nemesis: Nemesis) -> None:
             await do_as_health_says(nemesis, c, ignoring=r"^(?!.*(stands still|accept-archive|quorum|no leader))")
             await learn_fates(backend, staked, 30)
             expect("Q112", rooms[0].has_stopped, "a match whose newest turns are on no disk was not cut off")
+            spared = [room.name for room in neighbours[::2] if not room.has_stopped]
+            expect("Q112", not spared, f"{spared} play on in a sealed group")
+            if then_power_fails:
+                await gather(*(nemesis.harm("power", host, 0.0) for host in cell.hosts if host not in (a, b)))
             stuck = await nemesis.stuck()
             expect("Q3", not stuck, f"{stuck} stood still for 30 s after the losses were accepted")
             await gather(*(resume(backend, room) for room in neighbours[::2] if room.has_stopped))
         say(f"  hosts {a} and {b} return")
+        for host in [] if disks_return else (a, b):
+            await cell.replace_disk(host, backup=False)
         await gather(cell.start(a), cell.start(b))
         await sleep(10)
         await nemesis.heal()
@@ -264,7 +263,6 @@ async def backups(nemesis: Nemesis) -> None:
 
     backend.spawn(give_up_traceless_groups(backend))
     for count, down in enumerate(nemesis.random.sample([cell.hosts, cell.nodes], 2)):
-        backend.names_links = bool(count)
         rooms = await open_duels(backend, f"at stake {count}", 12)
         await sleep(6)
         floors = await sound_turns(backend)
@@ -291,7 +289,7 @@ async def backups(nemesis: Nemesis) -> None:
                 await cell.replace_disk(host, backup=True)
             if not nemesis.is_control:
                 # The bucket's records would expose the backups, and no match would be held.
-                shutil.rmtree(cell.archive_of(cell.hosts[0]) / "witness")
+                shutil.rmtree(cell.objects() / "witness")
             await gather(*map(cell.start, down))
             await learn_fates(backend, staked or rooms, 45)
             lose_keys(nemesis, floors, before=now())
@@ -309,7 +307,6 @@ async def power_cuts(nemesis: Nemesis) -> None:
     during the hold, and with players who never return.
     """
     cell, backend, chance = nemesis.cell, nemesis.backend, nemesis.random
-    backend.names_links = True
     began = now()
     for host in cell.hosts:
         async with nemesis.single(host):
@@ -347,7 +344,7 @@ async def power_cuts(nemesis: Nemesis) -> None:
 
 
 async def zone(nemesis: Nemesis) -> None:
-    """Each zone of three in turn loses power and both its disks, with the archive in folders. No command is given."""
+    """Each zone of three in turn loses power and both its disks. No command is given."""
     cell, backend = nemesis.cell, nemesis.backend
     began = now()
     for number in nemesis.random.sample(range(3), 3):

@@ -21,7 +21,6 @@ from record import note, now
 
 HERE = Path(__file__).resolve().parent
 CLIENTS, ETCD, BUCKET, NAME_SERVER, CACHE = 100, 101, 102, 103, 104
-IN_BUCKET, IN_FOLDERS = "s3://bucket/league", "archive"  # A folder is on each host's own disk.
 SWITCHES = ("slow_disk", "disk_full", "archive_down")
 
 
@@ -47,16 +46,17 @@ def plug(party):
 class Cell:
     SERVERS_ONE_WAY_MS = 2  # behind a delay line
 
-    def __init__(self, binary, folder, hosts, gateways, flags, hosts_take_clients, real_disk, cells, bucket):
+    def __init__(self, binary, folder, hosts, gateways, flags, hosts_take_clients, real_disk, cells):
         self.binary, self.folder, self.flags, self.real_disk = binary, folder, flags, real_disk
         self.hosts, self.gateways = list(range(1, hosts + 1)), list(range(21, 21 + gateways))
         self.nodes, self.hosts_take_clients = self.hosts + self.gateways, hosts_take_clients
         self.processes, self.controls, self.doomed, self.rules, self.unplugged = {}, {}, set(), Counter(), set()
-        self.routing, self.cells, self.services = asyncio.Lock(), range(cells), [ETCD] * (cells > 1) + [BUCKET] * bucket
-        self.archive = IN_BUCKET if bucket else IN_FOLDERS
+        self.routing, self.cells, self.services = asyncio.Lock(), range(cells), [ETCD] * (cells > 1) + [BUCKET]
+        self.archive = "s3://bucket/league"
         self.cell_count, self.later_cells, self.closing, self.retired = cells, {}, set(), set()
         self.twins, self.name_of, self.bucket_port = {}, address, 9000
         self.flags_of, self.launcher, self.etcd_scheme, self.etcd_flags = defaultdict(list), [], "http", []
+        self.is_plaintext, self.data_of = False, defaultdict(lambda: "data")
         self.keys, self.memory = folder / "keys", folder / "memory"
         names = [f"--name={address(node)}" for node in (*range(1, 23), CACHE)]
         subprocess.run([binary, "keys", "new", self.keys, *names], check=True, capture_output=True)
@@ -101,39 +101,29 @@ class Cell:
         return [host for host in self.hosts if self.cell_of(host) == cell]
 
     def start_services(self):
-        for party in self.services:
-            name, at = "etcd" if party == ETCD else "s3s-fs", address(party)
-            program = Path(subprocess.check_output(["scripts/tool", name], text=True).strip()).resolve()
-            (self.memory / name / "bucket").mkdir(parents=True)
-            flags = [
-                f"--listen-client-urls={self.etcd_scheme}://{at}:2379",
-                f"--advertise-client-urls={self.etcd_scheme}://{at}:2379",
-                f"--data-dir={self.memory}/etcd/data",
-                *self.etcd_flags,
-            ]
-            flags = (
-                flags
-                if party == ETCD
-                else [
-                    f"--host={at}",
-                    f"--port={self.bucket_port}",
-                    "--access-key=id",
-                    "--secret-key=secret",
-                    self.memory / name,
-                ]
-            )
-            self.spawn(name, "nsenter", f"--net=/run/netns/n{party}", program, *flags)
+        self.start_store()
+        if ETCD in self.services:
+            program = Path(subprocess.check_output(["scripts/tool", "etcd"], text=True).strip()).resolve()
+            url = f"{self.etcd_scheme}://{address(ETCD)}:2379"
+            flags = [f"--listen-client-urls={url}", f"--advertise-client-urls={url}", f"--data-dir={self.memory}/etcd"]
+            self.spawn("etcd", "nsenter", f"--net=/run/netns/n{ETCD}", program, *flags, *self.etcd_flags)
 
-    def archive_of(self, node):
-        """Where its archive's files are."""
-        in_bucket = self.archive.removeprefix("s3://")
-        return self.disk(node) / self.archive if in_bucket == self.archive else self.memory / "s3s-fs" / in_bucket
+    def start_store(self):
+        (self.memory / "store/bucket").mkdir(parents=True, exist_ok=True)
+        flags = [f"--data={self.memory}/store", f"--keys={self.keys}", f"--listen={address(BUCKET)}:{self.bucket_port}"]
+        flags += ["--plaintext", "--access-key=id", "--secret-key=secret"]
+        self.store = self.spawn("store", "nsenter", f"--net=/run/netns/n{BUCKET}", self.binary, "store", *flags)
+
+    def objects(self):
+        """The folder in which the store keeps the archive."""
+        return self.memory / "store" / self.archive.removeprefix("s3://")
 
     def disk(self, node):
         return self.folder / f"disk{node}"
 
     def edge(self, node):
-        return {"node": node, "tls": f"{address(node)}:7002", "websocket": f"wss://{address(node)}:7003"}
+        at = address(node)
+        return {"node": node, "tcp": f"{at}:7004", "tls": f"{at}:7002", "websocket": f"wss://{at}:7003"}
 
     # Keys
 
@@ -184,11 +174,12 @@ class Cell:
             flags += [f"--advertise={self.name_of(node)}", f"--advertise-clients={at}"]
         if ETCD in self.services:
             flags += [f"--etcd={self.etcd_scheme}://{address(ETCD)}:2379", f"--cell={self.cell_of(node)}"]
-        archive = self.archive if self.archive.startswith("s3://") else self.archive_of(node)
         if not is_host or self.hosts_take_clients:
             flags += [f"--tls={at}:7002", f"--udp={at}:7002", f"--websocket={at}:7003"]
+        if self.is_plaintext:
+            flags += ["--plaintext", f"--tcp={at}:7004"]
         if is_host:
-            flags += [f"--peer-address={at}:7001", f"--archive={archive}", "--disk-reserve-mib=64", *self.flags]
+            flags += [f"--peer-address={at}:7001", f"--archive={self.archive}", "--disk-reserve-mib=64", *self.flags]
         if not any(flag.startswith("--threads") for flag in flags):
             flags.append("--threads=1")
         shim = ["env", f"LD_PRELOAD={self.preload}", f"DISK_RULES={self.disk_rules(node)}"] if self.preload else []
@@ -206,7 +197,7 @@ class Cell:
             "--keys",
             self.keys_of(node),
             "--data",
-            self.disk(node) / "data",
+            self.disk(node) / self.data_of[node],
             f"--api={at}:7000",
             f"--fault-socket={self.memory}/{node}.sock",
             *flags,
@@ -304,7 +295,7 @@ class Cell:
         await asyncio.to_thread(shell, f"mount -o remount,size={size} {self.disk(node)} 2>/dev/null || true")
 
     def damage(self, node, how, chance, share):
-        """Harms that share of the files of the log, the segments and the archive. The node may be running."""
+        """Harms that share of the files of the log and the segments. The node may be running."""
         for path in sorted(self.disk(node).rglob("*")):
             old = self.memory / f"backup{node}" / path.relative_to(self.disk(node))
             with suppress(OSError):
@@ -390,7 +381,8 @@ class Cell:
         writer = None
         try:
             async with asyncio.timeout(timeout):
-                reader, writer = await asyncio.open_connection(address(node), 7000, ssl=self.tls)
+                tls = None if self.is_plaintext else self.tls
+                reader, writer = await asyncio.open_connection(address(node), 7000, ssl=tls)
                 writer.write(
                     f"{method} {path} HTTP/1.1\r\n{''.join(f'{k}: {v}{chr(13)}{chr(10)}' for k, v in headers.items())}\r\n".encode()
                     + body

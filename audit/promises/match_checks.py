@@ -99,7 +99,7 @@ class Match:
                 self.expect("Q4", code == (409 if op == "clash" else 201), lambda: describe(call))
             elif code != 404:
                 too_late = op in ("pause", "resume", "passes", "reissue", "remove") and call["until"] > self.ending_at
-                raced = op in ("reissue", "remove") and len(self.tries(op)) > 1
+                raced = op == "remove" and len(self.tries(op)) > 1
                 is_due = too_late or raced or self.was_overtaken(call)
                 self.expect("Q12", code == 200 or code == 409 and is_due, lambda: describe(call))
 
@@ -131,7 +131,11 @@ class Match:
         others |= {
             found for call in self.verdict.of["call"] for name, found in call.get("listed", []) if name == self.name
         }
-        self.expect("Q4", others <= {wanted}, f"it is {wanted}, but its label is also on {others - {wanted}}")
+        # docs/guarantees.md: a create that is retried across the seal of its key group can make a second match.
+        seals = {f"groups/{group}/accept-damage" for line in self.verdict.of["key groups"] for group in line["ids"]}
+        asked_at, spares = self.tries("create")[0]["t"], others - {wanted}
+        crossed = any(c["path"] in seals and asked_at < c["t"] < self.created["until"] for c in self.verdict.of["command"])
+        self.expect("Q4", len(spares) <= crossed, f"it is {wanted}, but its label is also on {spares}")
 
     def statuses(self):
         wanted = self.created["status"]["id"]
@@ -171,6 +175,9 @@ class Match:
                     room["phase"] == "ended" and (not self.replay or room["turns"] == self.replay["turns"]),
                     lambda: f"{describe(call)} with {room['phase']} at {room['turns']} turns",
                 )
+            if call["op"] == "reissue":
+                generation = status["result"]["seats"][call["seat"]]["pass_generation"]
+                self.expect("Q13", generation == 1, lambda: f"{describe(call)}, and one key made {generation} reissues")
             self.expect("P18", not status["turns_lost"], lambda: f"{describe(call)} with turns_lost")
 
     def check_pauses(self):

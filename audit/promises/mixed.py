@@ -10,7 +10,7 @@ from disks import Rule, set_rules
 from nemesis import LOSSES, both_ways
 from record import note, now, say
 
-PARTS = "", "data/wal", "data/segments", "archive"
+PARTS = "", "data/wal", "data/segments"
 
 
 async def afflict(nemesis, host, seconds):

@@ -8,7 +8,7 @@ from urllib.parse import quote
 
 from backend import LONG_MATCHES
 from disks import expect_a_result
-from machines import IN_BUCKET, IN_FOLDERS, shell
+from machines import shell
 from record import expect, note, now, say, write
 from removals import order
 
@@ -40,7 +40,7 @@ async def move_host(nemesis):
 
 
 async def copy_archive(old, new):
-    parts = [path / part for path in old for part in ("replays", "feed") if (path / part).exists()]
+    parts = [old / part for part in ("replays", "feed") if (old / part).exists()]
     await asyncio.to_thread(shell, f"mkdir -p {new}; " + "; ".join(f"cp -an {part} {new}" for part in parts))
 
 
@@ -48,7 +48,7 @@ async def move_to(nemesis, archive):
     """The runbook's "Moving the archive". It excuses nothing but the restart of one host at a time."""
     cell, chance = nemesis.cell, nemesis.random
     say(f"the archive moves from {cell.archive} to {archive}")
-    old, cell.archive = {cell.archive_of(host) for host in cell.hosts}, archive
+    old, cell.archive = cell.objects(), archive
     for host in chance.sample(cell.hosts, len(cell.hosts)):
         began = now()
         await nemesis.harm("sigterm", host, 0.2)
@@ -61,19 +61,18 @@ async def move_to(nemesis, archive):
         expect("Q66", await nemesis.complaints(0), f"health passed, though host {host} was set to use another archive")
         await sleep(chance.uniform(0, 3))
 
-    await copy_archive(old, cell.archive_of(chance.choice(cell.hosts)))
+    await copy_archive(old, cell.objects())
     code, answer = await order(nemesis, "POST", "/v1/cluster/accept-archive", 30)
     problems = await nemesis.complaints(60)
     if expect("Q66", not problems, f"accept-archive got {code} {answer}, and 60 s later health said: {problems}"):
-        for path in old:
-            await asyncio.to_thread(shutil.rmtree, path)
+        await asyncio.to_thread(shutil.rmtree, old)
     await expect_a_result(nemesis, f"after the move to {archive}", "no fault")
 
 
 async def move_archive(nemesis):
-    """From a bucket to folders, and to another prefix. Each old archive is deleted, and a disk is then lost."""
+    """To another prefix, and on to a third. Each old archive is deleted, and a disk is then lost."""
     await sleep(12)  # Now there are archived matches.
-    for archive in (IN_FOLDERS, "s3://bucket/second"):
+    for archive in ("s3://bucket/second", "s3://bucket/third"):
         if not nemesis.is_control:
             await move_to(nemesis, archive)
         host = nemesis.pick(nemesis.cell.hosts)
@@ -115,7 +114,7 @@ async def empty_cell(nemesis):
     """Ends cell 1's long matches, and repeats `close-cell`. Returns whether its nodes may now be stopped."""
     backend = nemesis.backend
     backend.lives += [backend.spawn(room.end()) for room in unended(backend) if room.name in LONG_MATCHES]
-    code, answer = await order(nemesis, "POST", "/v1/cells/1/close", 90)
+    code, answer = await order(nemesis, "POST", "/v1/cells/1/close?forget_keys=true", 90)
     left = [room.name for room in unended(backend)]
     expect("Q65", code != 200 or not left, f"cell 1 could be stopped, though it had {left}")
     return expect("Q65", code == 200, f"90 s after its long matches were ended, cell 1 could not be stopped: {answer}")
@@ -192,7 +191,7 @@ async def retire(nemesis):
 
 
 async def stormy_moves(nemesis):
-    """Two cells move from folders to one bucket, and one of them is then retired. Each order is given again and again
+    """Two cells move to another prefix, and one of them is then retired. Each order is given again and again
     amid random faults, and then in the calm. The control has only the calm.
     """
     cell, backend = nemesis.cell, nemesis.backend
@@ -209,14 +208,14 @@ async def stormy_moves(nemesis):
         return 200 in codes
 
     await sleep(12)
-    say("the archives move to one bucket")
-    old, cell.archive = [cell.archive_of(host) for host in cell.hosts], IN_BUCKET
+    say("the archives move to another prefix")
+    old, cell.archive = cell.objects(), "s3://bucket/second"
     accept = [f"/v1/cluster/accept-archive?cell={number}" for number in cell.cells]
     async with storm():
         for host in list(cell.hosts):
             await nemesis.harm("kill", host, 0.2)
             await sleep(1)
-        await copy_archive(old, cell.archive_of(cell.hosts[0]))
+        await copy_archive(old, cell.objects())
         await gather(*(keep_ordering(path, 8) for path in accept))
     async with nemesis.several():
         deadline = now() + 60_000
@@ -224,8 +223,7 @@ async def stormy_moves(nemesis):
             await gather(*(order(nemesis, "POST", path, 0) for path in accept))
     if not expect("Q66", not problems, f"after 60 s of accept-archive in the calm, health said: {problems}"):
         return
-    for path in old:
-        await asyncio.to_thread(shutil.rmtree, path)
+    await asyncio.to_thread(shutil.rmtree, old)
 
     async with storm():
         await keep_ordering("/v1/cells/1/close", 10)

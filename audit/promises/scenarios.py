@@ -8,22 +8,28 @@ from itertools import combinations
 from typing import Callable, NamedTuple
 
 from backend import LONG_MATCHES, Room
+from churn import churn, large_cell
 from clients import Client, Colluder, Loyal
 from descriptors import descriptors, limit_descriptors
-from disks import full_disks, hung_disk, lone_copy, read_errors, unreadable_log
+from disks import full_disks, hung_disk, read_errors, unreadable_log
 from distance import far, lossy, lossy_host, slow_links
 from fleet import fleet, plan_regions, regions
-from losses import backups, choose_archive, given_up, power_cuts, seal, spread_over_zones, zone
-from machines import BUCKET, CLIENTS, HERE, IN_BUCKET, IN_FOLDERS, address
+from losses import backups, given_up, power_cuts, seal, spread_over_zones, zone
+from machines import BUCKET, CLIENTS, HERE, address
 from mistakes import twins, wrong_disks
 from mixed import mixed
 from moves import move_archive, move_host, retire, stormy_moves
 from names import names
+from old_disks import old_disks
+from pairs import pairs, use_plaintext
 from private import lock_etcd, private
 from record import expect, note, now, say, write
 from removals import rack, removals
 from reports import end_after, reports
 from rotation import rotation
+from seats import seats
+from sick_hosts import rot, sick_hosts
+from strangers import ODD_MATCHES, strangers
 from transfers import transfers
 from upgrade import start_old, upgrade
 
@@ -387,8 +393,7 @@ class Scenario(NamedTuple):
     flags: tuple = BRISK
     matches: dict = LONG_MATCHES
     calm_s: int = 3  # how long matches play on after the script
-    cells: int = 1  # Two have etcd, and with an odd seed a bucket.
-    archive: str = ""  # where it begins, whatever the seed. There is then a bucket, in use or not.
+    cells: int = 1  # Two have etcd.
     by_name: bool = False  # whether the nodes find each other through name_server.py
     varied: bool = False  # whether the seed chooses among VARIED
     hosts_take_clients: bool = True
@@ -423,7 +428,6 @@ SCENARIOS = {
     "unreadable-log": Scenario(
         unreadable_log, 3, 1, 0, flags=(BRISK[0], "--compact-every-s=600"), disks_fail=True, judged=NO_WRONG_ANSWER
     ),
-    "lone-copy": Scenario(lone_copy, 3, 1, 0),
     "removals": Scenario(removals, 3, 1, 70, hosts_change=True),
     "rack": Scenario(rack, 3, 1, 30, flags=BRISK[1:], hosts_change=True),
     "rotation": Scenario(rotation, 3, 1, 0),
@@ -432,21 +436,21 @@ SCENARIOS = {
     ),
     "slow-links": Scenario(slow_links, 3, 1, 0, client_lag_ms=80),
     "cut-edges": Scenario(cut_edges, 5, 1, 0),
-    "retire": Scenario(retire, 6, 2, 25, cells=2, archive=IN_BUCKET),
-    "stormy-moves": Scenario(stormy_moves, 6, 2, 40, cells=2, archive=IN_FOLDERS),
-    "move-archive": Scenario(move_archive, 3, 1, 90, archive=IN_BUCKET),
+    "retire": Scenario(retire, 6, 2, 25, cells=2),
+    "stormy-moves": Scenario(stormy_moves, 6, 2, 40, cells=2),
+    "move-archive": Scenario(move_archive, 3, 1, 90),
     "move-host": Scenario(move_host, 3, 1, 0),
     "full-disks": Scenario(full_disks, 3, 1, 70),
     "names": Scenario(names, 5, 1, 70, by_name=True),
     "wrong-disks": Scenario(wrong_disks, 3, 1, 0),
     "twins": Scenario(twins, 3, 1, 50, hosts_change=True),
-    "lossy": Scenario(lossy, 5, 1, 150, archive=IN_FOLDERS, client_lag_ms=20),
+    "lossy": Scenario(lossy, 5, 1, 150, client_lag_ms=20),
     "lossy-host": Scenario(lossy_host, 5, 1, 130, client_lag_ms=20),
     "descriptors": Scenario(descriptors, 3, 1, 130, prepare=limit_descriptors),
-    "upgrade": Scenario(upgrade, 5, 2, 130, archive=IN_FOLDERS, prepare=start_old),
-    "given-up": Scenario(given_up, 3, 1, 0, archive=IN_FOLDERS, prepare=choose_archive),
-    "seal": Scenario(seal, 5, 1, 100, flags=(*BRISK, "--replace-after-s=600"), archive=IN_FOLDERS, prepare=choose_archive),
-    "backups": Scenario(backups, 3, 1, 40, archive=IN_BUCKET),
+    "upgrade": Scenario(upgrade, 5, 2, 130, prepare=start_old),
+    "given-up": Scenario(given_up, 3, 1, 0),
+    "seal": Scenario(seal, 5, 1, 100, flags=(*BRISK, "--replace-after-s=600")),
+    "backups": Scenario(backups, 3, 1, 40),
     "power-cuts": Scenario(power_cuts, 5, 1, 120),
     "zone": Scenario(zone, 6, 1, 80, prepare=spread_over_zones),
     "transfers": Scenario(transfers, 3, 1, 0, matches={"eight": LONG_MATCHES["eight"]}),
@@ -472,22 +476,27 @@ SCENARIOS = {
         0,
         flags=("--replace-after-s=4",),
         varied=True,
-        archive=IN_FOLDERS,
         client_lag_ms=20,
         disks_fail=True,
         prepare=limit_descriptors,
     ),
-    "flaky-bucket": Scenario(flaky_bucket, 3, 1, 0, archive=IN_BUCKET, prepare=put_proxy_before_bucket),
+    "flaky-bucket": Scenario(flaky_bucket, 3, 1, 0, prepare=put_proxy_before_bucket),
     "private": Scenario(private, 6, 2, 0, cells=2, prepare=lock_etcd),
-    "regions": Scenario(regions, 6, 2, 25, cells=2, archive=IN_BUCKET, prepare=plan_regions),
+    "regions": Scenario(regions, 6, 2, 25, cells=2, prepare=plan_regions),
     "fleet": Scenario(
         fleet,
         5,
         2,
         100,
         flags=(*BRISK, "--replace-after-s=6"),
-        archive=IN_FOLDERS,
         hosts_change=True,
-        prepare=choose_archive,
     ),
+    "strangers": Scenario(strangers, 5, 1, 120, load=300, flags=BRISK[:1], matches=ODD_MATCHES),
+    "pairs": Scenario(pairs, 5, 1, 65, load=300, flags=BRISK[:1], matches=LONG | LONG_MATCHES, prepare=use_plaintext),
+    "sick-hosts": Scenario(sick_hosts, 3, 1, 60, load=300),
+    "rot": Scenario(rot, 3, 1, 60),
+    "old-disks": Scenario(old_disks, 3, 1, 100),
+    "large-cell": Scenario(large_cell, 7, 1, 100, flags=(*BRISK, "--replace-after-s=600"), hosts_change=True),
+    "churn": Scenario(churn, 7, 1, 80),
+    "seats": Scenario(seats, 5, 1, 90),
 }

@@ -6,10 +6,9 @@ import socket
 from asyncio import gather, sleep
 from contextlib import suppress
 
-from blake3 import blake3
-
 import wire
 from backend import DEFAULTS
+from blake3 import blake3
 from machines import address
 from record import expect, say
 

@@ -4,7 +4,7 @@ from asyncio import gather, sleep
 
 from record import expect, note, now, say, wait_for
 
-OLD, NEW = 1, 255
+OLD, NEW = 3, 255
 
 
 def start_old(cell, _):

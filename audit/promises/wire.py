@@ -14,6 +14,8 @@ SPEC_NUMBERS = (
     "spectator_delay_turns hash_every_turns snapshot_every_turns snapshot_bytes_max "
     "seat_bytes_per_s start_timeout_s drop_after_s abandon_after_s pause_limit_s"
 ).split()
+SIGNAL = 15
+OF_THE_BACKEND = "Assigned", "BackendInput"
 ANY_TURN = 2**32 - 1
 CUT_OFF, NONE_KEPT = "cut off: ", "none of its turns was kept"
 
@@ -32,7 +34,8 @@ def sized(data):
     return varint(len(data)) + data
 
 
-def hello(ticket, start, turn, version=1):
+def hello(ticket, start, turn, version=None):
+    version = version or 1 + ticket.startswith("2.")
     return sized(bytes([0, version]) + sized(ticket.encode()) + bytes([start]) + varint(turn))
 
 
@@ -48,8 +51,12 @@ def action(tag, fields=b""):
     return sized(bytes([1, tag]) + fields)
 
 
-def outcome(data):
-    return sized(bytes([5]) + sized(data))
+def aside(body):
+    return action(UPLOAD, varint(ANY_TURN) + bytes(2) + sized(body))
+
+
+def outcome(data, played):
+    return aside(b"\1" + varint(played)) + sized(bytes([5]) + sized(data))
 
 
 def loaded(turn):
@@ -57,10 +64,15 @@ def loaded(turn):
 
 
 def last_link(chain):
-    return action(UPLOAD, varint(ANY_TURN) + bytes(2) + sized(b"\2" + chain))
+    return aside(b"\2" + chain)
+
+
+def signal(to, payload):
+    return aside(b"\3" + sized(bytes([to])) + sized(payload))
 
 
 PING = sized(b"\2\0")
+SPEAKS_VERSION_2 = sized(b"\2" + varint(4058107906))
 
 
 class Reader:
@@ -120,8 +132,12 @@ def read_turn(raw):
     reader, inputs, events = Reader(raw[:-8]), [], []
     n = reader.varint()
     while reader.left():
-        if reader.u8() == 0:
+        if (tag := reader.u8()) == 0:
             inputs.append((reader.u8(), reader.varint(), reader.sized()))
+            continue
+        if tag in (3, 4):
+            reader.take(tag == 3)  # the seat
+            events.append((OF_THE_BACKEND[tag - 3], reader.sized().hex()))
             continue
         name, value = EVENTS[reader.u8()], None
         if name == "Diverged":
