@@ -8,6 +8,10 @@
 #     -v /dev/shm:/dev/shm ironfield
 #
 # The last volume keeps the restart marker, which must be in memory and outlive the container.
+# Without an S3 bucket, run a store on one machine too:
+#
+#   docker run --network host -v /etc/ironfield:/etc/ironfield:ro -v ironfield-store:/var/lib/ironfield \
+#     ironfield store --config /etc/ironfield/store.toml
 
 FROM rust:1.95-bookworm AS build
 WORKDIR /src

@@ -28,12 +28,21 @@ minReadySeconds: 10
 
 host:
   # Any settings that `ironfield host --help` lists, such as `archive: s3://bucket/prefix`.
-  # Without that one, each host keeps an archive folder on its volume.
+  # Without that one, the chart runs `ironfield store`.
   settings: {}
   storage: 100Gi
   storageClassName: ""
   resources:
     requests: {cpu: 4, memory: 8Gi}
+  nodeSelector: {}
+  tolerations: []
+
+# The store of the cells that have no `archive` setting. Its volume has the only copy of their replays and results.
+store:
+  storage: 100Gi
+  storageClassName: ""
+  resources:
+    requests: {cpu: 1, memory: 1Gi}
   nodeSelector: {}
   tolerations: []
 

@@ -8,6 +8,7 @@ import base64
 import os
 import re
 import shutil
+import socket
 import subprocess
 import threading
 import time
@@ -92,12 +93,12 @@ class Pod:
 
         def localise(text: str) -> str:
             text = re.sub(r"\$\$|\$\((\w+)\)", lambda it: env.get(it[1], it[0]) if it[1] else "$", text)
-            text = re.sub(rf"([\w-]+)\.{self.spec['subdomain']}\.default\.svc", look_up, text)
+            text = re.sub(r"([\w-]+)\.[\w-]+\.default\.svc", look_up, text)
             return re.sub("|".join(mounts), lambda it: mounts[it[0]], text).replace("0.0.0.0", self.address)
 
         fields = {"metadata.name": self.name, "metadata.namespace": "default", "spec.nodeName": self.machine}
         fields["status.hostIP"] = self.address
-        for it in container["env"]:
+        for it in container.get("env", []):
             source = it.get("valueFrom")
             env[it["name"]] = fields[source["fieldRef"]["fieldPath"]] if source else localise(it.get("value", ""))
         return self.plane.spawn(self.name, [localise(word) for word in command], env)
@@ -110,15 +111,21 @@ class Pod:
             status = {"phase": "Running", "conditions": [ready], "podIP": "192.0.2." + self.address.split(".")[3]}
             self.plane.call("PATCH", f"{PODS}/{self.name}/status", {"status": status})
 
+    def passes(self, probe: Any) -> bool:
+        if get := probe.get("httpGet"):
+            return bool(request("GET", f"{get['scheme']}://{self.address}:{get['port']}{get['path']}")[0] == 200)
+        with socket.socket() as client:
+            return client.connect_ex((self.address, probe["tcpSocket"]["port"])) == 0
+
     def is_wanted(self) -> bool:
         pod = self.kubelet.pods.get(self.uid)
         return pod is not None and "deletionTimestamp" not in pod["metadata"]
 
     def run(self) -> None:
-        for container in self.spec["initContainers"]:
+        for container in self.spec.get("initContainers", []):
             assert self.spawn(container, container["command"]).wait() == 0
         [container] = self.spec["containers"]
-        command, probe = container["command"] + container["args"], container["readinessProbe"]["httpGet"]
+        command, probe = container["command"] + container["args"], container["readinessProbe"]
         process = self.spawn(container, command)
         while self.is_wanted():
             if not self.kubelet.is_running:
@@ -127,9 +134,10 @@ class Pod:
                 process.kill()
             elif process.poll() is not None:
                 process = self.spawn(container, command)
-            self.report(request("GET", f"{probe['scheme']}://{self.address}:{probe['port']}{probe['path']}")[0] == 200)
+            self.report(self.passes(probe))
             time.sleep(0.3)
-        hook = self.spawn(container, container["lifecycle"]["preStop"]["exec"]["command"])
+        hook_command = container["lifecycle"]["preStop"]["exec"]["command"] if "lifecycle" in container else ["true"]
+        hook = self.spawn(container, hook_command)
         while hook.poll() is None and process.poll() is None:
             time.sleep(0.1)
         if hook.poll() is None:

@@ -2,7 +2,6 @@
 # shellcheck disable=SC2154
 # A cell that grows again gets its old volumes back. The cell has all that a removed host had.
 if [ -e /var/lib/ironfield/data/removed ]; then
-    rm -rf /var/lib/ironfield/data.archive
     mv /var/lib/ironfield/data /var/lib/ironfield/removed
 fi
 rm -rf /var/lib/ironfield/removed

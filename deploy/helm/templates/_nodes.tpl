@@ -83,7 +83,7 @@ spec:
             {{- $peer := printf "%s-%s-host-%d.%s-nodes.%s.svc" $release.Name $.number $index $release.Name $release.Namespace }}
             - --peer={{ add (mul (atoi $.number) 1000) 1 $index }}@{{ $peer }}:7001@{{ $peer }}:7000
             {{- end }}
-            {{- range $key, $value := mergeOverwrite (dict) $values.settings $own.settings (.cell.settings | default dict) }}
+            {{- range $key, $value := mergeOverwrite (dict "archive" (include "ironfield.storeUrl" .root)) $values.settings $own.settings (.cell.settings | default dict) }}
             {{- $flag := print "--" (replace "_" "-" $key) }}
             {{- if and (not $isHost) (has $flag $forHosts) }}
             {{- else if kindIs "bool" $value }}

@@ -101,7 +101,7 @@ export interface Host {
   restart(): void;
 }
 
-/** Three hosts that speak only TLS: https, and wss. Their logs stay in target/web-logs. */
+/** Three hosts and their store, which speak only TLS: https, and wss. Their logs stay in target/web-logs. */
 export async function startHosts(t: TestContext, ...more: string[]): Promise<Host[]> {
   const [binary, folder] = [program("ironfield"), mkdtempSync(join(tmpdir(), "ironfield-web-"))];
   const keys = join(folder, "keys");
@@ -110,7 +110,7 @@ export async function startHosts(t: TestContext, ...more: string[]): Promise<Hos
     execFileSync(binary, ["keys", "show", keys, "--scope", scope], { encoding: "utf8" }).trim();
   const key = keyOf("operator");
   const ca = readFileSync(join(keys, "trust.pem"));
-  const free = await freeAddresses(9);
+  const free = await freeAddresses(10);
   const places = [1, 2, 3].map((id) => {
     return { id, "peer-address": free.pop()!, api: free.pop()!, websocket: free.pop()! };
   });
@@ -119,8 +119,12 @@ export async function startHosts(t: TestContext, ...more: string[]): Promise<Hos
   const env = { ...process.env, RUNTIME_DIRECTORY: markers };
   const logs = join(ROOT, "target/web-logs", t.name.replace(/\W+/g, "-"));
   mkdirSync(logs, { recursive: true });
+  const listen = free.pop()!;
+  const storeFlags = [`--keys=${keys}`, `--data=${join(folder, "store")}`, `--listen=${listen}`];
+  const store = spawn(binary, ["store", ...storeFlags], { stdio: "ignore" });
   const hosts = places.map((place) => {
-    const flags = { ...place, keys, data: join(folder, `host-${place.id}`), threads: 1 };
+    const data = join(folder, `host-${place.id}`);
+    const flags = { ...place, keys, data, archive: `ironfield://${listen}`, threads: 1 };
     const args = Object.entries(flags).map(([flag, value]) => `--${flag}=${value}`);
     const start = (logMode: string) => {
       const log = openSync(join(logs, `host-${place.id}.log`), logMode);
@@ -138,6 +142,7 @@ export async function startHosts(t: TestContext, ...more: string[]): Promise<Hos
   });
   t.after(async () => {
     await Promise.all(hosts.map((host) => stop(host.process, "SIGKILL")));
+    await stop(store, "SIGKILL");
     for (const each of [folder, markers]) rmSync(each, { recursive: true });
     for (const { id } of "passed" in t && t.passed ? [] : hosts) {
       const log = join(logs, `host-${id}.log`);
