@@ -83,6 +83,14 @@ fn condition(if_match: Option<IfMatch>, if_none_match: Option<IfNoneMatch>) -> S
     }
 }
 
+/// An object is a plain file, which has no place for it.
+fn refuse_metadata(metadata: Option<Metadata>) -> S3Result<()> {
+    match metadata.is_none_or(|it| it.is_empty()) {
+        true => Ok(()),
+        false => Err(s3_error!(NotImplemented, "the store keeps no x-amz-meta headers")),
+    }
+}
+
 fn page_size(asked: Option<i32>) -> usize {
     asked.unwrap_or(PAGE_MAX).clamp(1, PAGE_MAX) as usize
 }
@@ -103,7 +111,8 @@ impl S3 for Calls {
     }
 
     async fn put_object(&self, req: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {
-        let PutObjectInput { bucket, key, body, if_match, if_none_match, .. } = req.input;
+        let PutObjectInput { bucket, key, body, if_match, if_none_match, metadata, .. } = req.input;
+        refuse_metadata(metadata)?;
         let (condition, draft) = (condition(if_match, if_none_match)?, self.receive(body).await?);
         let version = self.on_disk(move |disk| disk.publish(&bucket, &key, draft, &condition));
         let e_tag = Some(ETag::Strong(version.await?));
@@ -195,7 +204,8 @@ impl S3 for Calls {
         &self,
         req: S3Request<CreateMultipartUploadInput>,
     ) -> Answer<CreateMultipartUploadOutput> {
-        let CreateMultipartUploadInput { bucket, key, .. } = req.input;
+        let CreateMultipartUploadInput { bucket, key, metadata, .. } = req.input;
+        refuse_metadata(metadata)?;
         let checked = self.on_disk(move |disk| disk.path(&bucket, &key).map(|_| (bucket, key)));
         let (bucket, key) = checked.await?;
         Ok(S3Response::new(CreateMultipartUploadOutput {

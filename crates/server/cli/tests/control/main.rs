@@ -54,6 +54,7 @@ mod short_lists;
 mod sick_disks;
 mod sizes;
 mod stolen_keys;
+mod store;
 mod timelines;
 mod upgrades;
 mod wiped_hosts;
