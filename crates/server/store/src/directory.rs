@@ -296,3 +296,28 @@ fn sync_or_abort(folder: &File) {
         std::process::abort();
     }
 }
+
+#[test]
+fn no_key_or_bucket_leads_out_of_its_folder() {
+    let outer = tempfile::tempdir().unwrap();
+    let secret = outer.path().join("secret");
+    fs::write(&secret, "kept").unwrap();
+    let disk = Directory::open(&outer.path().join("store"), "bucket").unwrap();
+    for (bucket, key) in [
+        ("bucket", "../../secret"),
+        ("bucket", "a/../../../secret"),
+        ("bucket", "./a"),
+        ("bucket", secret.to_str().unwrap()),
+        ("..", "secret"),
+    ] {
+        let query = Query { prefix: key.into(), after: "".into(), folds: false, limit: 9 };
+        let outcomes = [
+            disk.publish(bucket, key, disk.draft().unwrap(), &Condition::Any).err(),
+            disk.read(bucket, key).err(),
+            disk.list(bucket, &query).err(),
+            disk.delete(bucket, key).err(),
+        ];
+        assert!(outcomes.iter().all(|it| matches!(it, Some(Error::BadKey))), "{key}: {outcomes:?}");
+    }
+    assert_eq!(fs::read(secret).unwrap(), b"kept");
+}

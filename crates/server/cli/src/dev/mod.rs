@@ -147,6 +147,10 @@ impl Dev {
             loop {
                 tokio::time::sleep(Duration::from_millis(100)).await;
                 self.restart_dead_hosts(&mut died)?;
+                if self.cluster.store().pid().is_none() {
+                    println!(">> The store is dead, and is started again.");
+                    self.cluster.store().restart()?;
+                }
             }
         };
         let matches = async {

@@ -1,4 +1,4 @@
-use crate::lab::{Lab, text, tool, until};
+use crate::lab::{BINARY, Lab, text, until};
 use crate::openapi::Api;
 use crate::player::play;
 use ironfield_loadtest::cluster::ChildGuard;
@@ -67,9 +67,9 @@ pub fn start_s3(lab: &Lab, address: SocketAddr) -> ChildGuard {
 
 pub fn serve_s3(lab: &Lab, address: SocketAddr, folder: &str) -> ChildGuard {
     std::fs::create_dir_all(lab.path(folder).join("bucket")).unwrap();
-    let mut s3 = tool("s3s-fs");
-    s3.args(["--host", "127.0.0.1", "--port", &address.port().to_string()]);
-    s3.args(["--access-key", "id", "--secret-key", "secret", folder]);
+    let mut s3 = std::process::Command::new(BINARY);
+    s3.args(["store", "--plaintext", "--keys=keys", "--listen", &address.to_string()]);
+    s3.args(["--access-key", "id", "--secret-key", "secret", "--data", folder]);
     let s3 = lab.spawn(s3, folder);
     until("S3 listens", || TcpStream::connect(address).ok());
     s3

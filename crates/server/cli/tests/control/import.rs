@@ -14,7 +14,6 @@ const BEFORE_THE_FIRST_RELEASE: &str = "crates/server/cli/tests/control/archive-
 pub fn import(lab: &Lab, folders: &[&str]) -> (i32, String) {
     let mut command = Command::new(BINARY);
     command.args(["archive", "import", "--keys=keys", "--archive", &lab.store.url()]).args(folders);
-    command.envs(lab.store.environment(&lab.keys));
     let output = command.current_dir(lab.path("")).output().unwrap();
     (output.status.code().unwrap(), text(&output))
 }

@@ -16,6 +16,13 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_ironfield");
 /// Only so that a broken test ends: nothing here is a check of speed.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Without these, a host with an `s3://` archive would ask a cloud's metadata service for a key, and then Amazon.
+const NO_CLOUD: [(&str, &str); 3] = [
+    ("AWS_ENDPOINT", "https://127.0.0.1:1"),
+    ("AWS_ACCESS_KEY_ID", "none"),
+    ("AWS_SECRET_ACCESS_KEY", "none"),
+];
+
 pub fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..")
 }
@@ -144,7 +151,7 @@ impl Lab {
         let log = self.path(&format!("{name}.log"));
         let log = std::fs::File::options().create(true).append(true).open(log).unwrap();
         self.markers.keep_for(&mut command);
-        command.envs(self.store.environment(&self.keys));
+        command.envs(NO_CLOUD);
         command.current_dir(self.dir.path()).envs(self.environment.clone());
         command.stdin(Stdio::null()).stdout(log.try_clone().unwrap()).stderr(log);
         ChildGuard::spawn(command).unwrap()

@@ -242,6 +242,11 @@ fn dev_plays_through_a_killed_host_and_leaves_nothing_running() {
     api.status_once(siege.id, |status| status.leader != siege.leader);
     press(&format!("matches/{}/diverge", siege.id)).bytes();
     printed("DIVERGED");
+    crate::archive::end(&api, siege.id);
+    crate::archive::follow(&api, &mut String::new(), crate::archive::result_of(siege.id));
+    let objects = std::path::Path::new(after("hosts in ").next().unwrap()).join("store/archive");
+    let stored = format!("replays/0/{}/{}.replay", siege.id.group(), siege.id);
+    assert!(crate::archive::replay(&api, siege.id) == fs::read(objects.join(stored)).unwrap());
 
     dev.signal(libc::SIGINT);
     assert!(until("dev has stopped", || dev.0.try_wait().unwrap()).success());

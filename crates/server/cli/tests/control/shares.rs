@@ -81,8 +81,6 @@ fn an_order_whose_line_cannot_be_written_is_not_carried_out() {
     lab.kill(1);
     let mut command = Command::new(BINARY);
     command.args(&lab.servers[&1].arguments).current_dir(lab.path("")).stdin(Stdio::null());
-    command.envs(lab.store.environment(&lab.keys));
-    command.envs(lab.store.environment(&lab.keys));
     command.stderr(std::fs::File::options().write(true).open("/dev/full").unwrap());
     lab.server(1).process = Some(ironfield_loadtest::cluster::ChildGuard::spawn(command).unwrap());
     lab.await_members(1, 3);

@@ -39,7 +39,6 @@ pub struct Cluster {
     /// ports are released.
     processes: Vec<Mutex<Option<ChildGuard>>>,
     store: Store,
-    keys: Keys,
     nodes: Vec<Node>,
     launch: Launch,
     access: Access,
@@ -58,8 +57,7 @@ impl Cluster {
         disk::wipe(&launch.dir.join("logs"))?;
         std::fs::create_dir_all(launch.dir.join("logs"))?;
         let keys_dir = launch.dir.join("keys");
-        let keys = Keys::generate(&keys_dir, &[])?;
-        let key = keys.api_key();
+        let key = Keys::generate(&keys_dir, &[])?.api_key();
         let trust_pem = std::fs::read_to_string(keys_dir.join(keys::TRUST_FILE))?;
         let (mut ports, sockets) = (Ports::default(), tempfile::tempdir()?);
         let nodes = node::lay_out(&launch, &mut ports, sockets.path())?;
@@ -69,7 +67,6 @@ impl Cluster {
         let store_log = launch.dir.join("logs/store.log");
         let cluster = Cluster {
             store: Store::new(&launch.binary, &launch.dir, ports.claim()?, store_log),
-            keys,
             _delay_lines: nodes.iter().filter_map(open).collect::<Result<_, _>>()?,
             access: Access { urls: urls.collect(), key, trust_pem },
             processes: nodes.iter().map(|_| Mutex::default()).collect(),
@@ -157,7 +154,6 @@ impl Cluster {
     pub fn restart_with(&self, id: NodeId, adjust: impl FnOnce(&mut Command)) -> Result<()> {
         self.kill(id);
         let mut command = self.node(id).command(&self.launch, &self.nodes, &self.store.url())?;
-        command.envs(self.store.environment(&self.keys));
         self.markers.keep_for(&mut command);
         adjust(&mut command);
         let program = command.get_program().display().to_string();

@@ -4,7 +4,6 @@ use super::child::ChildGuard;
 use super::disk;
 use crate::lock;
 use anyhow::{Context, Result, bail};
-use ironfield_server_net::Keys;
 use ironfield_server_net::keys::STORE_BUCKET;
 use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
@@ -32,18 +31,7 @@ impl Store {
 
     /// What hosts are given as `--archive`.
     pub fn url(&self) -> String {
-        format!("s3://{STORE_BUCKET}")
-    }
-
-    /// The variables that hosts need beside the URL.
-    pub fn environment(&self, keys: &Keys) -> [(&'static str, String); 4] {
-        let key = keys.store_keys().swap_remove(0);
-        [
-            ("AWS_ENDPOINT", format!("http://{}", self.address)),
-            ("AWS_ALLOW_HTTP", "true".into()),
-            ("AWS_ACCESS_KEY_ID", key.id),
-            ("AWS_SECRET_ACCESS_KEY", key.secret),
-        ]
+        format!("ironfield://{}", self.address)
     }
 
     /// The folder in which each object is a plain file, at its key.
@@ -56,7 +44,7 @@ impl Store {
         self.kill();
         let log = std::fs::File::options().create(true).append(true).open(&self.log)?;
         let mut command = Command::new(&self.binary);
-        command.args(["store", "--plaintext", "--listen", &self.address.to_string()]);
+        command.args(["store", "--listen", &self.address.to_string()]);
         command.arg("--data").arg(self.dir.join("store")).arg("--keys").arg(self.dir.join("keys"));
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let mut process = ChildGuard::spawn(command)
