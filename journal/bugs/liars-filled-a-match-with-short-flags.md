@@ -1,6 +1,6 @@
 # Liars filled a match with short flags
 
-**State:** open, as `liars-fill-a-match`. **Found by:** a review.
+**State:** fixed. **Found by:** a review.
 
 ## How it showed
 
@@ -12,12 +12,16 @@ Every new disagreement is flagged, and flags count towards the match's size. Onl
 
 ## Fix
 
-None has been tried. Each of these was considered:
+A flag's bytes are shared among its minority. They do not count towards the match's size, up to the allowance that one seat's inputs have. Once they have taken half of that in a full match, each seat
+with more than an equal share of the other half is `Left`. So what the remaining seats can add still fits.
 
-- Withholding flags [was once done](flags-filled-a-large-match.md), and [broke P17 (divergence flagged)](flags-were-withheld.md).
-- Leaving flags out of the size would let a match grow too large to archive.
-- Putting the outvoted seats out needs a saved count of each seat's flags. It does not help where there is no majority.
+Charging only the leading seat, as for inputs, does nothing against two dozen liars with equal shares. Making them leave was not enough either: the test's liars went on lying about the turns before
+they left, and filled the match. So their reports are ignored too.
 
 ## Test
 
-`liars_do_not_end_a_match_by_filling_it_with_short_flags`, which is expected to fail. It has a small limit, and first passes without the lies.
+`liars_do_not_end_a_match_by_filling_it_with_short_flags`.
+
+## Cost
+
+Format 4. A flag with no majority is charged to nobody, and still counts. A majority that colludes for as long can have an honest seat made to leave, and it then counts as a quitter beside their own forfeits.

@@ -19,7 +19,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 pub use crate::Pass;
 pub use cells::{CellLoad, CellSummary, Cells};
 pub use decommission::{Decommission, DecommissionState};
-pub use postmortems::{DivergenceReport, Postmortem, Side, SideParts, SideReport, SideState};
+pub use postmortems::{
+    DivergenceReport, FlagSenders, Postmortem, Sender, Side, SideParts, SideReport, SideState,
+};
 pub use saves::{ArchivedSnapshot, Forks, Relative};
 pub use seating::{AssignRequest, Assigned, InputRequest, InputSaved};
 
@@ -103,6 +105,9 @@ pub struct RoomStatus {
     /// The history of the seats, which a fork takes over. It is `None` while the result and the turns say as much.
     #[serde(default, with = "OptionalSince::<4>")]
     pub ledger: Option<Ledger>,
+    /// Who sent the hashes of those divergences, and of the first few.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub flag_senders: Vec<FlagSenders>,
 }
 
 /// Why a match is paused.

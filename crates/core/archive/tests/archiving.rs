@@ -22,6 +22,7 @@ fn status(id: u8) -> MatchStatus {
         ledger: None,
         needs_version_2: false,
         postmortems: Vec::new(),
+        flag_senders: Vec::new(),
         paused_by: None,
         pause_orders: 0,
         remarks: Default::default(),

@@ -28,6 +28,7 @@ mod room;
 mod roster;
 mod saves;
 mod seating;
+mod senders;
 mod sequencer;
 mod size;
 mod snapshot;

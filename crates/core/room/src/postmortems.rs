@@ -3,7 +3,9 @@
 //! The evidence itself goes straight to the archive. The log holds only which pieces are there, so that a
 //! new leader collects the rest.
 
-use ironfield_protocol::api::{Postmortem, Side};
+use crate::size::FlagBytes;
+use ironfield_protocol::api::{FlagSenders, Postmortem, Side};
+use ironfield_protocol::format::Since;
 use ironfield_protocol::turn::Divergence;
 use ironfield_protocol::{Seat, SeatSet, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};
@@ -35,6 +37,10 @@ pub(crate) struct Postmortems {
     pub archived: Vec<EvidenceId>,
     /// The seats that were in a flag's minority, and so may have taken the majority's world for their own.
     pub outvoted: SeatSet,
+    #[serde(default, with = "Since::<4>")]
+    pub senders: Vec<FlagSenders>,
+    #[serde(default, with = "Since::<4>")]
+    pub flag_bytes: FlagBytes,
 }
 
 impl Postmortems {
@@ -80,6 +86,11 @@ impl Postmortems {
             None => self.all.push(postmortem),
         }
         self.suspects = self.suspects | suspects;
+    }
+
+    pub fn note_senders(&mut self, senders: FlagSenders) {
+        self.senders.retain(|it| it.turn != senders.turn);
+        self.senders.push(senders);
     }
 
     /// The evidence of a postmortem that is not in the archive.

@@ -10,7 +10,7 @@ use crate::Announcement;
 use crate::officials::ImposedPause;
 use crate::postmortems::EvidenceId;
 use crate::state::Attendance;
-use ironfield_protocol::api::Postmortem;
+use ironfield_protocol::api::{FlagSenders, Postmortem};
 use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::frame::Malformed;
@@ -73,6 +73,8 @@ pub(crate) enum Note {
     TwoGames(Seat),
     /// A hash report will never be compared with all the others.
     Unjudged(Needs<4>),
+    /// Who sent the hashes that this turn's flags have shown so far.
+    Senders(Needs<4>, Box<FlagSenders>),
 }
 
 /// A fact about a match's result, or about what its officials have done.
@@ -113,6 +115,8 @@ pub(crate) enum ReportEntry {
     },
     /// The same, for suspects that do not fit in one byte.
     FlaggedWide { turn: TurnNumber, suspects: SeatSet },
+    /// The report that follows came from the seat's occupant with this place, who took the seat after `turn`.
+    BySuccessor { needs: Needs<4>, turn: TurnNumber, seat: Seat, occupancy: u16 },
 }
 
 /// The first byte of a [`ReportEntry::Report`].
@@ -134,6 +138,7 @@ impl ReportEntry {
     pub fn turn(self) -> TurnNumber {
         match self {
             ReportEntry::Report { turn, .. }
+            | ReportEntry::BySuccessor { turn, .. }
             | ReportEntry::Flagged { turn, .. }
             | ReportEntry::FlaggedWide { turn, .. } => turn,
         }

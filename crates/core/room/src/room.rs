@@ -21,7 +21,7 @@ use ironfield_protocol::{
 use serde::{Deserialize, Serialize};
 
 /// How many divergences a match's status shows. The turns hold all of them.
-const DIVERGENCES_KEPT: usize = 8;
+pub(crate) const DIVERGENCES_KEPT: usize = 8;
 
 /// Why a turn of a recorded log cannot go into a new match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -394,6 +394,7 @@ impl Room {
             postmortems: state.postmortems.as_ref().map_or(Vec::new(), |it| it.all.clone()),
             first_passes: state.saves.first_passes.clone(),
             ledger: state.roster.ledger().cloned(),
+            flag_senders: state.postmortems.as_ref().map_or(Vec::new(), |it| it.senders.clone()),
         }
     }
 }

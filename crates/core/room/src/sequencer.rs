@@ -168,7 +168,7 @@ impl Sequencer {
         self.detach(now, seat);
         self.lifecycle.attach(now, seat, &self.record.state);
         self.uploads.attach(now, seat);
-        self.detector.attach(seat);
+        self.detector.attach(seat, &self.record.state);
         self.reports_received[seat] = 0;
         self.told_of_departure.remove(seat);
         let first_seq = self.inputs.first_seq(seat, &self.record.state);
@@ -372,8 +372,9 @@ impl Sequencer {
     /// Acts on a match whose turns take `bytes`, which is over the limit of `bytes_max`. It is ended
     /// by the time that it has half as much again.
     pub fn limit_size(&mut self, bytes: u64, bytes_max: u64) {
-        let overgrowth = self.record.state.overgrowth(bytes, bytes_max);
-        if let Some(seat) = overgrowth.culprit {
+        let overgrowth = self.record.state.overgrowth(bytes, bytes_max, self.spec.seats);
+        self.detector.ignored = overgrowth.liars;
+        for seat in overgrowth.liars.iter().chain(overgrowth.culprit) {
             self.inputs.restart(seat, &self.record.state);
             self.lifecycle.attendance_mut().leaving.insert(seat);
         }

@@ -200,6 +200,7 @@ impl MatchState {
             Note::TwoGames(seat) => _ = self.seating.two_games.insert(seat, self.turns + 1),
             Note::NewGame(seat, from) => _ = self.seating.new_games.insert(seat, from),
             Note::Due(seat, turn) => self.seating.set_due(seat, turn),
+            Note::Senders(_, it) => self.postmortems.get_or_insert_default().note_senders(*it),
             Note::Unjudged(_) => self.results.has_unjudged_reports = true,
             Note::FirstSeq(seat, seq) => self.first_seq[seat] = Some(seq),
         }
@@ -285,6 +286,13 @@ impl MatchState {
             Event::Diverged(ref flag) => {
                 self.snapshot_votes.withdrawals.flagged(flag);
                 self.seating.note_flag(flag);
+                // The flags of a recorded log are about other players.
+                if format >= Format(4)
+                    && !flag.minority.is_empty()
+                    && self.results.started_unix_s.is_some()
+                {
+                    self.postmortems.get_or_insert_default().flag_bytes.charge(flag);
+                }
             }
             Event::Ending { reason } => {
                 (self.phase, self.ending) = (Phase::Ending, Some((self.turns, reason)));

@@ -2,7 +2,7 @@
 
 use crate::parts::Part;
 use crate::turn::Divergence;
-use crate::{Digest, SeatSet, StateHash, TurnNumber};
+use crate::{Digest, MatchResult, Seat, SeatSet, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
@@ -43,6 +43,43 @@ impl Side {
     }
 }
 
+/// The player who sent a seat's hash.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sender {
+    /// The seat.
+    pub seat: Seat,
+    /// The backend's id for the player, if it gave one.
+    pub player: Option<String>,
+}
+
+/// Who sent the seats' first hashes for a flagged turn. The sender of a seat that is in neither list is not known.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlagSenders {
+    /// The turn after which the hashes differed.
+    pub turn: TurnNumber,
+    /// The seats whose hash came from the player who had the seat in that turn.
+    pub occupants: SeatSet,
+    /// The players who took a seat later, and sent its hash as they caught up.
+    pub substitutes: Vec<Sender>,
+}
+
+impl FlagSenders {
+    /// The known senders of these `seats`, in a match that has this `result`.
+    pub fn of(&self, seats: SeatSet, result: &MatchResult) -> Vec<Sender> {
+        let occupant = |seat: Seat| {
+            let said = result.seats.get(seat.index())?;
+            let then = said.occupants.iter().rfind(|it| it.from_turn <= Some(self.turn));
+            let player = if said.occupants.is_empty() { &said.player } else { &then?.player };
+            Some(Sender { seat, player: player.clone() })
+        };
+        let sender = |seat| match self.occupants.contains(seat) {
+            true => occupant(seat),
+            false => self.substitutes.iter().find(|it| it.seat == seat).cloned(),
+        };
+        seats.iter().filter_map(sender).collect()
+    }
+}
+
 /// A side's parts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SideParts {
@@ -72,6 +109,9 @@ pub struct SideReport {
     pub hash: StateHash,
     /// The seats that gave it.
     pub seats: SeatSet,
+    /// The players who sent it, as far as the server has recorded that.
+    #[serde(default)]
+    pub senders: Vec<Sender>,
     /// Its parts, once they are in the archive.
     pub parts: Option<SideParts>,
     /// Its state, once that is in the archive.

@@ -158,6 +158,7 @@ impl Outline {
             ledger: None,
             needs_version_2: false,
             postmortems: Vec::new(),
+            flag_senders: Vec::new(),
             phase: Phase::Ended,
             turns: self.turns,
             seats,

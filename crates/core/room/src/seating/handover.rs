@@ -49,7 +49,6 @@ impl MatchState {
             pause_asked: _,
             // These are about past turns, and stay with whoever had the seat then.
             seating: _,
-            postmortems: _,
             saves: _,
             // No seat changes hands once the match is ending.
             final_hashes: _,
@@ -57,6 +56,7 @@ impl MatchState {
             absent_at,
             logins,
             officials,
+            postmortems,
             results,
             snapshot_votes,
         } = self;
@@ -71,6 +71,7 @@ impl MatchState {
             reissued_at,
         } = results;
         outcomes.remove(&seat);
+        postmortems.iter_mut().for_each(|it| it.flag_bytes.forget(seat));
         match why {
             Handover::Removal => snapshot_votes.bar(seat),
             Handover::Reissue => {

@@ -16,6 +16,7 @@ use super::turn_reports::{self, ReportsByTurn, TurnReports, Turns};
 use crate::officials::ImposedPause;
 use crate::record::{Note, ReportEntry};
 use crate::seating::NewGames;
+use crate::senders::{Source, Successor};
 use crate::state::MatchState;
 use crate::{Room, report_log};
 use ironfield_prefetch::{self as prefetch, Depth};
@@ -57,6 +58,8 @@ pub(super) struct DivergenceDetector {
     /// exists.
     reporting: SeatSet,
     pub new_games: NewGames,
+    /// The seats whose flags have filled the match. Once they have left, they could still lie about earlier turns.
+    pub ignored: SeatSet,
     reports: ReportsByTurn,
     /// `reports` holds every report about this turn and later ones. For older turns it is complete
     /// only within each seat's `read_ahead`, and the rest must be read from disk.
@@ -89,11 +92,20 @@ pub(super) struct DivergenceDetector {
     len_after_pruning: usize,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Report {
+    turn: TurnNumber,
+    hash: StateHash,
+    /// Its sender's place among the seat's occupants, if that player came after `turn`.
+    successor: Option<u16>,
+}
+
 /// The detector's state for one seat.
 #[derive(Debug, Default)]
 struct Reporter {
-    queued: VecDeque<(TurnNumber, StateHash)>,
-    early: Vec<(TurnNumber, StateHash)>,
+    queued: VecDeque<Report>,
+    early: Vec<Report>,
+    successor: Option<Successor>,
     /// Whether a copy from the seat's standby has found the queue full. No later copy is taken, of an
     /// input either, until the seat has a new connection.
     has_lost_a_copy: bool,
@@ -111,10 +123,13 @@ struct Reporter {
 
 impl DivergenceDetector {
     pub fn new(room: &Room) -> DivergenceDetector {
+        let reporter =
+            |seat| Reporter { successor: room.state.successor(seat), ..Reporter::default() };
         let mut detector = DivergenceDetector {
-            reporters: (0..room.spec().seats).map(|_| Reporter::default()).collect(),
+            reporters: SeatSet::all(room.spec().seats).iter().map(reporter).collect(),
             reporting: SeatSet::EMPTY,
             new_games: room.state.new_games(),
+            ignored: SeatSet::EMPTY,
             reports: ReportsByTurn::new(),
             complete_from: room.report_log.complete_from(),
             owed: OwedFlags::new(room.spec().seats),
@@ -149,8 +164,9 @@ impl DivergenceDetector {
 
     /// Notes that the seat has a new connection. What the earlier ones left waiting is kept, unless
     /// reconnecting has piled up so much that most must be repeats. None of it has had a receipt.
-    pub fn attach(&mut self, seat: Seat) {
+    pub fn attach(&mut self, seat: Seat, state: &MatchState) {
         let reporter = &mut self.reporters[seat.index()];
+        reporter.successor = state.successor(seat);
         reporter.queued.truncate(2 * WINDOW_REPORTS);
         reporter.has_lost_a_copy = false;
     }
@@ -167,10 +183,12 @@ impl DivergenceDetector {
     /// an edge stops reading a player that has a window of reports without a receipt.
     pub fn receive(&mut self, seat: Seat, turn: TurnNumber, hash: StateHash, turns: TurnNumber) {
         let reporter = &mut self.reporters[seat.index()];
+        let successor = reporter.successor.filter(|it| turn < it.from_turn).map(|it| it.occupancy);
+        let report = Report { turn, hash, successor };
         if turn < turns {
-            reporter.queued.push_back((turn, hash));
+            reporter.queued.push_back(report);
         } else if turn - turns < self.window && reporter.early.len() < EARLY_MAX {
-            reporter.early.push((turn, hash));
+            reporter.early.push(report);
         }
         self.reporting.insert(seat);
     }
@@ -219,7 +237,7 @@ impl DivergenceDetector {
 
     /// The newest turn among those reports.
     pub fn newest_queued(&self, seat: Seat) -> Option<TurnNumber> {
-        self.reporters[seat.index()].queued.iter().map(|&(turn, _)| turn).max()
+        self.reporters[seat.index()].queued.iter().map(|it| it.turn).max()
     }
 
     /// Whether every report so far has been compared, and one turn can hold the flags that are owed.
@@ -239,8 +257,8 @@ impl DivergenceDetector {
         let has_turns = matches!(record.state.phase, Phase::Playing | Phase::Ending);
         for (seat, share) in self.shares(turns) {
             let Reporter { queued, early, .. } = &mut self.reporters[seat.index()];
-            early.retain(|&(turn, _)| !record.state.roster.had_left_before(seat, turn));
-            queued.extend(early.extract_if(.., |(turn, _)| *turn < turns));
+            early.retain(|&Report { turn, .. }| !record.state.roster.had_left_before(seat, turn));
+            queued.extend(early.extract_if(.., |it| it.turn < turns));
             // A repeat takes no space in the record, so it is not counted.
             let before = self.appended;
             // The liars must not use up the room that a seat needs in order to end its own pause.
@@ -253,7 +271,7 @@ impl DivergenceDetector {
                 let recorded = (self.appended - before) as usize;
                 let is_rationed = self.flags_ahead() >= ahead_max;
                 let queued = &mut self.reporters[seat.index()].queued;
-                let is_prompt = |&(turn, _): &(TurnNumber, StateHash)| turns - turn <= self.window;
+                let is_prompt = |it: &Report| turns - it.turn <= self.window;
                 let takes_prompt = !has_turns || queued.front().is_some_and(is_prompt);
                 let share = if takes_prompt { share.max(PROMPT_REPORTS_MIN) } else { share };
                 if recorded >= self.reports_per_turn || (is_rationed && recorded >= share) {
@@ -267,8 +285,8 @@ impl DivergenceDetector {
                 } else {
                     queued.pop_front()
                 };
-                let Some((turn, hash)) = next else { break };
-                self.record_report(seat, turn, hash, record);
+                let Some(report) = next else { break };
+                self.record_report(seat, report, record);
             }
             let Reporter { queued, early, .. } = &mut self.reporters[seat.index()];
             if queued.is_empty() && early.is_empty() {
@@ -297,7 +315,7 @@ impl DivergenceDetector {
         let queued = |seat: Seat| &self.reporters[seat.index()].queued;
         let has_burst = |&seat: &Seat| {
             queued(seat).len() > PROMPT_REPORTS_MIN
-                || queued(seat).front().is_some_and(|&(turn, _)| turns - turn > self.window)
+                || queued(seat).front().is_some_and(|it| turns - it.turn > self.window)
         };
         let bursting: SeatSet = self.reporting.iter().filter(has_burst).collect();
         let (shared, sharers) = (self.owed.per_turn / 2, bursting.len());
@@ -316,8 +334,7 @@ impl DivergenceDetector {
     fn record_report(
         &mut self,
         seat: Seat,
-        turn: TurnNumber,
-        hash: StateHash,
+        Report { turn, hash, successor }: Report,
         record: &mut RecordBuilder,
     ) {
         let is_late = !self.knows_around(turn);
@@ -326,9 +343,17 @@ impl DivergenceDetector {
         if is_late && reporter.recent_late.contains(&(turn, hash)) {
             return;
         }
-        if is_late && reporter.late_recorded >= allowance {
+        if self.ignored.contains(seat) || is_late && reporter.late_recorded >= allowance {
             self.has_given_up_a_report = true;
             return;
+        }
+        let reported = self.reports.entry(turn).or_default();
+        if let Some(occupancy) = successor.filter(|_| !reported.reporters.contains(seat))
+            && let Some(needs) = Needs::met_by(record.format)
+        {
+            let mark = ReportEntry::BySuccessor { needs, turn, seat, occupancy };
+            reported.add(mark);
+            self.append(mark, record);
         }
         let entry = ReportEntry::Report { turn, seat, hash };
         if !self.reports.entry(turn).or_default().add(entry) {
@@ -378,6 +403,11 @@ impl DivergenceDetector {
             turns,
             self.hash_every,
         ));
+    }
+
+    /// Who sent a seat's first hash for `turn`, if that is `hash` and its report is in memory.
+    pub fn source(&self, turn: TurnNumber, seat: Seat, hash: StateHash) -> Option<Source> {
+        self.reports.get(&turn)?.source(seat, hash)
     }
 
     /// Puts the flags that are ready into the turn being written.

@@ -11,6 +11,7 @@ use crate::record::Note;
 use crate::saves::Winner;
 use crate::vote_hashes::{count, everyone};
 use ironfield_protocol::api::{Phase, SideParts};
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::parts::{self, Part};
 use ironfield_protocol::upstream::StoredSnapshot;
 use ironfield_protocol::{Seat, SeatSet, StateHash, Time, TurnNumber};
@@ -175,6 +176,12 @@ impl Sequencer {
                 }
                 self.uploads_idle = false;
                 self.record.note(Note::Postmortem(Box::new(postmortem), suspects));
+            }
+            let source = |seat, hash| self.detector.source(flag.turn, seat, hash);
+            if let Some(needs) = Needs::met_by(self.record.format)
+                && let Some(senders) = self.record.state.new_senders(&flag, source)
+            {
+                self.record.note(Note::Senders(needs, Box::new(senders)));
             }
             if !outvoted.covers(flag.minority) {
                 self.record.note(Note::Outvoted(flag.minority));

@@ -2,6 +2,7 @@
 
 use crate::record::ReportEntry;
 use crate::seating::NewGames;
+use crate::senders::Source;
 use crate::vote_hashes::count;
 use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::turn::Divergence;
@@ -39,6 +40,8 @@ struct Dissent {
     has_cleared: bool,
     /// Whether the last of them showed no majority. A scan does not return this: clients have long stopped waiting.
     was_tied: bool,
+    /// The seats whose first hash came from a later occupant, and that occupant's place.
+    successors: BTreeMap<Seat, u16>,
 }
 
 impl Dissent {
@@ -61,6 +64,13 @@ impl TurnReports {
         self.dissent.as_deref().map_or((self.hash, self.reporters), camp)
     }
 
+    /// Who sent `hash`, if it is the seat's first.
+    pub fn source(&self, seat: Seat, hash: StateHash) -> Option<Source> {
+        let successor = self.dissent.as_ref().and_then(|it| it.successors.get(&seat));
+        (self.reporters.contains(seat) && self.camp(seat).0 == hash)
+            .then(|| successor.map_or(Source::Occupant, |&at| Source::Successor(at)))
+    }
+
     fn equivocating(&self) -> SeatSet {
         self.dissent.as_ref().map_or(SeatSet::EMPTY, |it| it.equivocating)
     }
@@ -69,6 +79,11 @@ impl TurnReports {
     pub fn add(&mut self, entry: ReportEntry) -> bool {
         match entry {
             ReportEntry::Report { seat, hash, .. } => return self.add_report(seat, hash),
+            ReportEntry::BySuccessor { seat, occupancy, .. } => {
+                if !self.reporters.contains(seat) {
+                    self.dissent().successors.insert(seat, occupancy);
+                }
+            }
             ReportEntry::Flagged { suspects, .. } | ReportEntry::FlaggedWide { suspects, .. } => {
                 self.dissent().note_flag(suspects);
                 self.dissent().was_tied = suspects.covers(self.reporters);
@@ -101,11 +116,15 @@ impl TurnReports {
 
     /// Adds what was reported about the same turn after these reports were read from disk.
     pub fn merge(&mut self, newer: &TurnReports) {
+        let earlier = self.reporters;
         newer.firsts().for_each(|(seat, hash)| _ = self.add_report(seat, hash));
         if let Some(newer) = &newer.dissent {
             let dissent = self.dissent();
             dissent.equivocating = dissent.equivocating | newer.equivocating;
             dissent.second = dissent.second.or(newer.second);
+            dissent
+                .successors
+                .extend(newer.successors.iter().filter(|it| !earlier.contains(*it.0)));
             dissent.has_cleared |= newer.has_cleared;
             dissent.was_tied = newer.was_tied;
             dissent.note_flag(newer.flagged);
@@ -207,6 +226,8 @@ pub(super) struct EachSeat {
     flagged: SeatSet,
     #[serde(default, with = "OptionalSince::<2>")]
     has_cleared: bool,
+    #[serde(default, with = "OptionalSince::<4>")]
+    successors: BTreeMap<Seat, u16>,
 }
 
 impl From<TurnReports> for EachSeat {
@@ -214,9 +235,18 @@ impl From<TurnReports> for EachSeat {
         let (reporters, differs) = (reports.reporters, reports.differs());
         let mut first = PerSeat::default();
         reports.firsts().for_each(|(seat, hash)| first[seat] = hash);
-        let Dissent { equivocating, second, flagged, has_cleared, .. } =
+        let Dissent { equivocating, second, flagged, has_cleared, successors, .. } =
             *reports.dissent.unwrap_or_default();
-        EachSeat { reporters, first, equivocating, second, differs, flagged, has_cleared }
+        EachSeat {
+            reporters,
+            first,
+            equivocating,
+            second,
+            differs,
+            flagged,
+            has_cleared,
+            successors,
+        }
     }
 }
 
@@ -224,10 +254,11 @@ impl From<EachSeat> for TurnReports {
     fn from(sent: EachSeat) -> TurnReports {
         let mut reports = TurnReports::default();
         sent.reporters.iter().for_each(|seat| _ = reports.add_report(seat, sent.first[seat]));
-        if !(sent.equivocating | sent.flagged).is_empty() {
+        if !(sent.equivocating | sent.flagged).is_empty() || !sent.successors.is_empty() {
             let dissent = reports.dissent();
             (dissent.equivocating, dissent.second) = (sent.equivocating, sent.second);
             (dissent.flagged, dissent.has_cleared) = (sent.flagged, sent.has_cleared);
+            dissent.successors = sent.successors;
         }
         reports
     }

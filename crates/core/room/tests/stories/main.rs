@@ -15,6 +15,7 @@ mod results;
 mod rulings;
 mod saves;
 mod seating;
+mod senders;
 mod sizes;
 mod snapshots;
 mod table;

@@ -266,20 +266,28 @@ fn short_flags_hold_up_no_other() {
     assert!(table.flagged().contains(&1));
 }
 
-/// The known issue `liars-fill-a-match`, in a match that has room for 256 KiB more.
+/// The match has room for 256 KiB more. Its size is checked as it plays, as a host does.
 #[test]
-#[should_panic(expected = "liars have ended the match")]
 fn liars_do_not_end_a_match_by_filling_it_with_short_flags() {
-    let plays_on = |play: fn(&mut Table)| {
+    let after = |play: fn(&mut Table)| {
         let mut table = with_spent_liars();
-        play(&mut table);
-        let bytes = table.turns.iter().map(|turn| turn.len() as u64).sum();
-        table.sequencer.limit_size(bytes, 256 << 10);
+        for _ in 0..60 {
+            play(&mut table);
+            let bytes = table.turns.iter().map(|turn| turn.len() as u64).sum();
+            if bytes > 256 << 10 {
+                table.sequencer.limit_size(bytes, 256 << 10);
+            }
+        }
         table.run(2);
-        table.room.phase() == Phase::Playing
+        (table.room.phase(), table.sequencer.departed())
     };
-    assert!(plays_on(|table| table.run(600)));
-    assert!(plays_on(|table| keep_lying(table, 600)), "liars have ended the match");
+    assert_eq!(after(|table| table.run(10)), (Phase::Playing, SeatSet::EMPTY));
+    let liars = SeatSet::all(26);
+    assert_eq!(
+        after(|table| keep_lying(table, 10)),
+        (Phase::Playing, liars),
+        "liars have ended the match"
+    );
 }
 
 /// Whether a spent liar's next divergence is flagged, once it has been in step for this many turns.

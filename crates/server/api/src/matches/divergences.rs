@@ -66,8 +66,13 @@ impl Node {
         id: MatchId,
         turn: TurnNumber,
     ) -> Result<DivergenceReport> {
-        let room = self.call_cell(self.cell_to_read(id), &Inspect(id)).await?.room;
-        let bare = |&Side { hash, seats }| SideReport { hash, seats, parts: None, state: None };
+        let status = self.call_cell(self.cell_to_read(id), &Inspect(id)).await?;
+        let (room, result) = (status.room, status.result.unwrap_or_default());
+        let senders = room.flag_senders.iter().find(|it| it.turn == turn);
+        let bare = |&Side { hash, seats }| {
+            let senders = senders.map(|it| it.of(seats, &result)).unwrap_or_default();
+            SideReport { hash, seats, senders, parts: None, state: None }
+        };
         let Some(Postmortem { state_turn, sides, .. }) =
             room.postmortems.iter().find(|it| it.turn == turn)
         else {

@@ -455,7 +455,12 @@ fn csharp_has_the_enum_values_and_functions_of_the_c_header() {
     }
     for line in header.lines().filter(|line| !line.starts_with(['/', ' ', '#'])) {
         let function = line.split_once('(').and_then(|(start, _)| start.rsplit([' ', '*']).next());
-        let is_superseded = |name| matches!(name, "ironfield_next_duty" | "ironfield_connect");
+        let is_superseded = |name| {
+            matches!(
+                name,
+                "ironfield_next_duty" | "ironfield_connect" | "ironfield_connect_with_flags"
+            )
+        };
         if let Some(function) = function.filter(|&name| !is_superseded(name)) {
             assert!(csharp.contains(&format!(" {function}(")), "Native.cs lacks {function}");
         }

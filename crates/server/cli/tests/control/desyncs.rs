@@ -22,6 +22,7 @@ fn check_postmortem(api: &Api, id: MatchId) {
         |it: &DivergenceReport| it.sides.iter().all(|it| it.parts.is_some() && it.state.is_some());
     let report = until("the evidence is in", || api.try_get(&path).filter(is_whole));
     assert_eq!(report.first_differing_part.as_deref(), Some("players"));
+    assert!(report.sides.iter().all(|it| it.senders.iter().map(|it| it.seat).eq(it.seats.iter())));
     let gold = Vec::from_iter(report.sides.iter().map(|side| {
         let world =
             World::decode(&api.call(&format!("GET {path}/states/{}", side.hash)).bytes()).unwrap();
