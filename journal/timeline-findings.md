@@ -33,6 +33,21 @@ And a draining host that won an election handed over before it could confirm its
 
 **What remains.** If the leader is killed within about a second of a player's own outage, the outage is put down to the servers. A dead line that a new client replaces within 8 s shows as `silent`, and within 3 s not at all.
 
+## Are sound players blamed?
+
+The simulator played seeds 0 to 479 with every bot honest, on streams, and without the faults `PacketLoss`, `ClockJump` and `SkipTime`. Any finding about a player's line or device is then unfair.
+
+| | One fault at a time (248 matches) | Overlapping faults (784 matches) |
+|---|---|---|
+| Stalls put down to the servers, at the end | 199 | 2,624 |
+| Unfair findings at first | 51 | 141 |
+| Once one waiting turn was no lag: at one turn a second it had passed for one | 3 | 52 |
+| Once no player was blamed for a time whose record is lost | 3 | 36 |
+
+Two of the three came from an edge's machine that sent no packet for 184 ms. The third's machine lost power and was back in 143 ms, apparently before any host took it for silent. No server records either, and a player's own loss looks the same.
+So a short stall with no sign is no longer put down to the device, and the page says that the servers *saw* no fault. Of the 36, 29 are under a second. Those of the longer ones that were read had an edge fault under a leader that was then replaced, or a report that had yet to arrive.
+Two players who stall together on one edge could be taken as proof against that edge. That was not built, since a house or a venue that shares a line looks the same.
+
 ## Who had the seat
 
 A number in the result's `occupants` would have been smaller than the id. But that list drops its oldest entries, and two substitutions in one pause have the same turn.

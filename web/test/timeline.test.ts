@@ -141,20 +141,17 @@ test("a timeline tells of each player's own trouble", async (t) => {
 
 test("a timeline tells of a lost leader, and of a stop of all hosts", async (t) => {
   const hosts = await startHosts(t);
-  const [first] = hosts as [Host];
-  const { id, page, timeline, finding, playOn } = await play(t, first);
+  const { bob, page, finding, playOn } = await play(t, hosts[0]!);
 
-  // The page's own host may be the leader, so the page is read once that is back.
-  const leader = await until("it has a leader", async () => (await first.api.match(id)).leader);
-  const killed = hosts.find((it) => it.id === leader)!;
-  const other = hosts.find((it) => it !== killed)!;
+  // Bob's edge is on the leader, unless the machine is so busy that leadership has moved.
+  const edge = await until("Bob has an edge", () => bob.client.edge);
+  const killed = hosts.find((it) => it.id === edge)!;
   await stop(killed.process, "SIGKILL");
-  await until("another leads", async () => (await other.api.match(id)).leader !== leader);
+  await until("he has moved", () => ![null, edge].includes(bob.client.edge));
   killed.restart();
   await playOn(30);
-  // A failover can be too quick for a player on another host's edge to notice.
-  const { stalls, seats } = await timeline();
-  if ([...stalls, ...seats.flatMap((it) => it.stalls)].length > 0) await finding(/./);
+  await finding(/^The whole match froze for|^bob .* was slow or failed/);
+  await checkAtEachWidth(page, "failover");
 
   await Promise.all(hosts.map((host) => stop(host.process, "SIGKILL")));
   await sleep(6000);

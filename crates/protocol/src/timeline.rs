@@ -75,7 +75,9 @@ pub enum FindingKind {
     ConnectionLost,
     /// The player waited for turns, and its line was losing or delaying packets.
     LineStall,
-    /// The player waited for turns, though the servers were on time and its line shows no trouble.
+    /// The player waited for under a second, and neither the servers nor its line show why.
+    ShortStall,
+    /// The same for a longer wait.
     GameHung,
     /// The player's game got turns faster than it played them.
     GameBehind,
@@ -83,7 +85,7 @@ pub enum FindingKind {
     Silent,
     /// The player's usual round trip was 250 ms or more.
     LongPath,
-    /// The player was expected, and was never in play.
+    /// The player was expected, and was never in play. If it did connect, `from_unix_ms` says when.
     NeverCame,
 }
 

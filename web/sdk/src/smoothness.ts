@@ -10,7 +10,7 @@ const UNSENT_STALLS_MAX = 4;
 const TELL_LAG_EVERY_MS = 2000;
 /** A game is not behind if one turn and this much more wait for it, as they may in the jitter buffer. */
 const LAG_MS_MIN = 250;
-/** A lag that is over is still told if it was this long. */
+/** A lag that is over is still told if it was this long, besides the one turn that any game may have waiting. */
 const PAST_LAG_MS_MIN = 1000;
 
 /** How one seat's player is doing. It is renewed every 5 s. */
@@ -59,7 +59,8 @@ export class Smoothness {
 
   /** Notes how many turns wait for the game. It may have caught up again before the next message leaves. */
   noteBehind(turns: number, periodMs: number): void {
-    if (turns * periodMs >= PAST_LAG_MS_MIN) this.mostBehind = Math.max(this.mostBehind, turns);
+    if ((turns - 1) * periodMs >= PAST_LAG_MS_MIN)
+      this.mostBehind = Math.max(this.mostBehind, turns);
   }
 
   /** Takes what there is to tell. `behind` is in turns, or `null` for a game that is still joining. */

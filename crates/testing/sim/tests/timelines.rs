@@ -150,3 +150,13 @@ fn stalls_on_a_lossy_udp_path_are_put_down_to_the_player() {
     assert!(tally.get("findings that blame a player") >= RUNS, "{tally}");
     assert_eq!(tally.get("stalls put down to a room"), 0, "{tally}");
 }
+
+#[test]
+fn a_game_that_keeps_up_is_not_behind_at_any_rate() {
+    for turn_hz in [1, 2, 60] {
+        let tally =
+            sweep(3, 2, |cell, _| (cell.matches, cell.heal_at) = (vec![duel(turn_hz)], ms(30_000)));
+        assert_eq!(tally.get("timelines checked"), 2);
+        assert_eq!(tally.get("findings that blame a player"), 0, "at {turn_hz} turns a second");
+    }
+}

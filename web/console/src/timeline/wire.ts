@@ -28,6 +28,7 @@ export interface Finding {
     | "edge_stall"
     | "connection_lost"
     | "line_stall"
+    | "short_stall"
     | "game_hung"
     | "game_behind"
     | "silent"

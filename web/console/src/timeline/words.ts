@@ -12,6 +12,8 @@ export const BLAMES: Record<Blame, string> = {
   player: "Player's side",
 };
 
+const NOT_OURS = "The servers saw no fault of their own.";
+
 /** Such as "for 2.0 s at 18:40:02, and at least 3 more times". */
 function extent({ from_unix_ms: from, until_unix_ms: until, times }: Finding): string {
   const more = times > 1 ? `, and at least ${plural(times - 1, "more time")}` : "";
@@ -28,7 +30,7 @@ function absence(who: string, it: Finding): string {
   const { blame, reconnected, dropped_unix_ms: dropped, paused } = it;
   return [
     `${who} lost their connection ${extent(it)}.`,
-    blame === "servers" ? " A server failed at that moment." : " The servers were on time.",
+    blame === "servers" ? " A server failed at that moment." : ` ${NOT_OURS}`,
     signs(it),
     paused ? " The match paused for them." : "",
     dropped === null ? " They were not dropped" : ` They were dropped at ${timeOfDay(dropped)}`,
@@ -58,9 +60,11 @@ export function inWords(it: Finding): string {
     case "connection_lost":
       return absence(who, it);
     case "line_stall":
-      return `${waited} The servers were on time.${signs(it)}`;
+      return `${waited} ${NOT_OURS}${signs(it)}`;
+    case "short_stall":
+      return `${waited} ${NOT_OURS} A lost packet or a slow frame would explain it.`;
     case "game_hung":
-      return `${waited} The servers were on time and the line shows no trouble, so the game probably hung.`;
+      return `${waited} ${NOT_OURS} The line shows none either, so the game probably hung.`;
     case "game_behind":
       return `The game of ${who} fell ${duration(it.lag_ms!)} behind ${extent({ ...it, until_unix_ms: null })}. It got turns faster than it played them.`;
     case "silent":
@@ -68,7 +72,8 @@ export function inWords(it: Finding): string {
     case "long_path":
       return `${who} had a round trip of ${it.round_trip_ms} ms, which delayed each of their commands.`;
     case "never_came":
-      return `${who} never came.`;
+      if (it.from_unix_ms === null) return `${who} never came.`;
+      return `${who} connected at ${timeOfDay(it.from_unix_ms)}, but their game was never ready to play.`;
     default:
       // A host of a later release has answered.
       return `${it.seat === null ? "The match" : who}: ${it.kind}.`;

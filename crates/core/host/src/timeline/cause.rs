@@ -55,6 +55,18 @@ impl Leadership {
 }
 
 impl Timeline {
+    /// Whether the room may have stalled during this wait with no record of it. All its hosts have stopped since the
+    /// wait began, or a leader was elected during it and lost before it could confirm its notes.
+    fn may_have_missed(&self, wait: &Wait) -> bool {
+        let is_unconfirmed = |it: &Leadership| {
+            it.is_failover
+                && it.turn.is_none()
+                && (wait.from_ms..=wait.until_ms).contains(&it.at_ms)
+        };
+        self.leaders.iter().any(is_unconfirmed)
+            || self.first_leader().is_some_and(|it| it.is_failover && wait.from_ms < it.at_ms)
+    }
+
     pub fn cause(&self, stall: &SeatStall) -> Cause {
         let SeatStall { wait, is_edge_at_fault, is_leader_at_fault } = stall;
         let shared_ms: u64 = self.stalls.iter().map(|stall| stall.overlap_ms(wait)).sum();
@@ -64,6 +76,7 @@ impl Timeline {
             || 2 * shared_ms > wait.len_ms()
             || self.stalls.iter().any(|it| it.led_to(wait))
             || self.leaders.iter().any(|it| it.led_to(wait))
+            || self.may_have_missed(wait)
         {
             Cause::Room
         } else if *is_edge_at_fault {

@@ -164,10 +164,11 @@ impl SeatView<'_> {
             }
         }
         for member in self.members.unwrap_or_default().iter().filter(|it| it.no_show) {
-            all.push((
-                member.player.as_deref(),
-                finding(Kind::NeverCame, Blame::Player, played_ms),
-            ));
+            let arrival = self.line.troubles.arrivals.iter().find(|it| it.player == member.player);
+            let from_unix_ms = arrival.map(|it| it.at_ms);
+            let found =
+                Finding { from_unix_ms, ..finding(Kind::NeverCame, Blame::Player, played_ms) };
+            all.push((member.player.as_deref(), found));
         }
         let named = all.into_iter().map(|(player, it): (Option<&str>, _)| Finding {
             seat: Some(self.seat),
@@ -223,6 +224,8 @@ impl SeatView<'_> {
             Cause::Player if loss_percent.is_some() || round_trip_ms.is_some() => {
                 (Kind::LineStall, Blame::Line)
             }
+            // One lost packet can cause a short stall, and leave no sign in the samples.
+            Cause::Player if wait.len_ms() < NOTICED_LAG_MS => (Kind::ShortStall, Blame::Player),
             Cause::Player => (Kind::GameHung, Blame::Device),
         };
         let absence = absence.unwrap_or_default();

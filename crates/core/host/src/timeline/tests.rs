@@ -36,6 +36,16 @@ fn failover(term: u64, at_s: u64, turn: u32) -> Note {
     Note::Led(Leadership { term, at_ms, host: NodeId(2), is_failover: true, turn: Some(turn) })
 }
 
+fn created() -> Note {
+    Note::Led(Leadership {
+        term: 1,
+        at_ms: START_MS,
+        host: NodeId(1),
+        is_failover: false,
+        turn: None,
+    })
+}
+
 fn with(notes: impl IntoIterator<Item = Note>) -> (Timeline, [u64; 3]) {
     let (mut timeline, mut sum) = (Timeline::default(), MinuteCounts::default());
     notes.into_iter().for_each(|note| sum += timeline.apply(note));
@@ -126,7 +136,7 @@ fn a_stall_around_a_change_of_leader_is_not_put_down_to_the_player() {
     for is_failover in [true, false] {
         let (at_ms, turn) = (START_MS + 20_000, Some(200));
         let led = Leadership { term: 2, at_ms, host: NodeId(2), is_failover, turn };
-        let timeline = with([Note::Led(led)]).0;
+        let timeline = with([created(), Note::Led(led)]).0;
         let cause = |from_ms| {
             timeline.cause(&SeatStall {
                 wait: wait(from_ms, 300),
@@ -137,4 +147,18 @@ fn a_stall_around_a_change_of_leader_is_not_put_down_to_the_player() {
         assert_eq!([19_000, 19_900, 20_005, 20_300].map(cause), [Cause::Room; 4]);
         assert_eq!([17_000, 22_000].map(cause), [Cause::Player; 2]);
     }
+}
+
+#[test]
+fn a_player_is_not_blamed_for_a_time_of_which_the_rooms_record_may_be_missing() {
+    let stall =
+        SeatStall { wait: wait(10_000, 5000), is_edge_at_fault: false, is_leader_at_fault: false };
+    let cause = |notes: Vec<Note>| with(notes).0.cause(&stall);
+    let Note::Led(confirmed) = failover(2, 14, 139) else { unreachable!() };
+    assert_eq!(cause(vec![created(), Note::Led(confirmed)]), Cause::Player);
+    assert_eq!(
+        cause(vec![created(), Note::Led(Leadership { turn: None, ..confirmed })]),
+        Cause::Room
+    );
+    assert_eq!(cause(vec![failover(9, 30, 200)]), Cause::Room);
 }

@@ -384,7 +384,7 @@ fn trouble_is_put_down_to_the_player_who_had_the_seat_then() {
     story.tell(|feed| ToHost::Lag { needs: needs(), feed, seat: BOB, turns: 20 });
     story.run_ms(2000);
     let found =
-        story.found([Kind::ConnectionLost, Kind::GameBehind, Kind::GameHung, Kind::Failover]);
+        story.found([Kind::ConnectionLost, Kind::GameBehind, Kind::ShortStall, Kind::Failover]);
     let players = found.each_ref().map(|it| it.player.as_deref());
     assert_eq!(players, [Some("bob"), Some("cat"), Some("bob"), None]);
     assert_eq!((found[0].until_unix_ms, found[0].reconnected), (None, false));

@@ -16,7 +16,7 @@ const TELL_LAG_EVERY: Duration = Duration::from_secs(2);
 /// A game is not behind if one turn and this much more wait for it, as they may in the jitter buffer.
 const LAG_MIN: Duration = Duration::from_millis(250);
 
-/// A lag that is over is still told if it was this long.
+/// A lag that is over is still told if it was this long, besides the one turn that any game may have waiting.
 const PAST_LAG_MIN: Duration = Duration::from_secs(1);
 
 /// How one seat's player is doing. It is renewed every 5 s.
@@ -99,7 +99,7 @@ impl Session {
     /// Notes how many turns wait for the game. It may have caught up again before the next message leaves.
     pub(super) fn note_lag(&mut self, period: Duration) {
         let behind = self.head().saturating_sub(self.playback.played);
-        if self.caught_up && period * behind >= PAST_LAG_MIN {
+        if self.caught_up && period * behind.saturating_sub(1) >= PAST_LAG_MIN {
             self.smoothness.most_behind = self.smoothness.most_behind.max(behind);
         }
     }
