@@ -1,6 +1,6 @@
 # A key is forgotten when its match's cell is retired
 
-**State:** open. **Found by:** an independent test of the operator's tools.
+**State:** fixed. **Found by:** an independent test of the operator's tools.
 
 ## How it showed
 
@@ -12,10 +12,19 @@ A key whose home is its match's cell is in no other key group, and `close-cell` 
 
 ## Fix
 
-None has been tried. `close-cell` could wait until the key group is empty, which would also mend `old-key-outlives-its-home`. But a closed cell
-goes on tying the keys whose home it is, so it never empties. Waiting only for the keys of its own matches would make a retirement take over an hour.
-Leaving the keys in the archive for the other cells would cost no wait, and needs a new stored object.
+`close-cell` waits until the keys of the cell's own matches have expired. The key group notes, for each cell, when the last key of that
+cell's matches will have gone. Keys from before format 4 have no such note, so they all count. That also covers a key that format 1 tied in
+its home and its match's cell only (`old-key-outlives-its-home`).
+
+| Option | Why not |
+|---|---|
+| Wait until the key group is empty | A closed cell goes on tying the keys whose home it is, so it never empties |
+| Scan the keys at each `close-cell` | Up to 500,000 rows on the thread that closes turns, and it cannot tell a key of format 1 |
+| Wait an hour by the wall clock | A cell that has no keys would wait too, and a wrong clock would decide |
+| Leave the keys in the store for other cells | Every keyed create would then need the store |
+
+The price is that a retirement takes up to 70 minutes from the cell's last create. Its longest match usually takes an hour anyway.
 
 ## Test
 
-`a_key_outlives_the_cell_of_its_match`, which is expected to fail.
+`a_cell_is_not_stopped_while_it_has_the_keys_of_its_matches` and `a_cell_is_needed_for_the_keys_of_its_own_matches_and_of_older_formats_only`.

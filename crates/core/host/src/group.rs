@@ -405,6 +405,7 @@ impl Group {
                 (None, None) => 0,
             } as u32,
             matches_standing: Some(self.matches_standing(cx.now)),
+            keys_needed_for_s: self.state.keys_needed_for_s(cx.config.cell),
             log_lost: false,
             stopped_matches: Vec::new(),
             rival: None,

@@ -17,6 +17,7 @@ use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Overview, Refusal};
 use ironfield_protocol::api::Cluster;
+use ironfield_protocol::format::Since;
 use ironfield_protocol::{CellId, GroupId, NodeId};
 use ironfield_server_membership::RunId;
 use ironfield_server_membership::gossip::Introduction;
@@ -32,18 +33,44 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// An operator's command, which any host of the cell can carry out.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum AdminCommand {
-    Init { as_of: u64 },
-    Add { api: String },
+    Init {
+        as_of: u64,
+    },
+    Add {
+        api: String,
+    },
     Drain(NodeId, RunId),
-    GiveUp { host: NodeId, given_up: bool, as_of: u64 },
-    AcceptLoss { host: NodeId, as_of: u64 },
-    AcceptDamage { group: GroupId, as_of: u64 },
+    GiveUp {
+        host: NodeId,
+        given_up: bool,
+        as_of: u64,
+    },
+    AcceptLoss {
+        host: NodeId,
+        as_of: u64,
+    },
+    AcceptDamage {
+        group: GroupId,
+        as_of: u64,
+    },
     Remove(NodeId, RunId),
-    CloseCell { as_of: u64 },
-    ReopenCell { as_of: u64 },
-    RetireCell { cell: CellId, accepts_loss: bool, as_of: u64 },
+    CloseCell {
+        as_of: u64,
+        #[serde(default, with = "Since::<4>")]
+        forgets_keys: bool,
+    },
+    ReopenCell {
+        as_of: u64,
+    },
+    RetireCell {
+        cell: CellId,
+        accepts_loss: bool,
+        as_of: u64,
+    },
     AcceptArchive(Loss),
-    AcceptUntraced { as_of: u64 },
+    AcceptUntraced {
+        as_of: u64,
+    },
 }
 
 impl Rpc for AdminCommand {
@@ -79,7 +106,9 @@ impl Rpc for AdminCommand {
             }
             AdminCommand::AcceptArchive(loss) => node.accept_archive(loss).await?,
             AdminCommand::Remove(id, run) => removal::remove(node, id, run).await?,
-            AdminCommand::CloseCell { as_of } => retirement::close(node, as_of).await?,
+            AdminCommand::CloseCell { as_of, forgets_keys } => {
+                retirement::close(node, as_of, forgets_keys).await?
+            }
             AdminCommand::ReopenCell { as_of } => retirement::reopen(node, as_of).await?,
             AdminCommand::RetireCell { cell, accepts_loss, as_of } => {
                 retirement::retire(node, cell, accepts_loss, as_of).await?;

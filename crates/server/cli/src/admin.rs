@@ -94,12 +94,17 @@ enum Command {
     /// without the batches of the feed that `health` reports as missing. What it lacks is lost
     AcceptArchive,
     /// Close a running cell to new matches, before retiring it. Exits with 0 only once its last
-    /// match is archived, so that its nodes may be stopped; repeat it until then
+    /// match is archived and their idempotency keys have expired, so that its nodes may be stopped;
+    /// repeat it until then
     CloseCell {
         number: CellId,
         /// Let it take new matches again
         #[arg(long)]
         undo: bool,
+        /// Do not wait the hour for the keys. A create that is retried after the cell's retirement
+        /// may then make a second match
+        #[arg(long, conflicts_with = "undo")]
+        forget_keys: bool,
     },
     /// Record that another cell, which was closed and is stopped, is gone for good. The cell that is
     /// asked serves its replays and results from then on. Its number cannot be used again
@@ -142,9 +147,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Command::GiveUp { host, undo: true } => on(Method::DELETE, host, "/give-up"),
         Command::Remove { node } => on(Method::DELETE, node, ""),
         Command::AcceptLoss { host } => on(Method::POST, host, "/accept-loss"),
-        Command::CloseCell { number, undo } => {
+        Command::CloseCell { number, undo, forget_keys } => {
             let method = if *undo { Method::DELETE } else { Method::POST };
-            client.request(method, &format!("/v1/cells/{number}/close"))
+            client
+                .request(method, &format!("/v1/cells/{number}/close"))
+                .query(&[("forget_keys", forget_keys)])
         }
         Command::RetireCell { number, accept_loss } => client
             .request(Method::POST, &format!("/v1/cells/{number}/retire"))

@@ -396,6 +396,9 @@ pub struct GroupView {
     /// How many of its matches are not over. A follower that is getting turns leaves that count to its leader.
     #[serde(default, with = "OptionalSince::<2>")]
     pub matches_live: u32,
+    /// If it is the key group, for how much longer it may have the only copy of an idempotency key.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub keys_needed_for_s: u32,
 }
 
 /// The part that a replica plays in its group.

@@ -67,6 +67,17 @@ pub struct Keys {
     /// As `cells` and `cleared`, for the keys that name a region.
     #[serde(default, with = "Since::<2>")]
     regions: BTreeMap<String, (Heard, Cleared)>,
+    /// Until when the keys of each cell's matches may be here. It is `None` until a key is tied in format 4.
+    #[serde(default, with = "Since::<4>")]
+    expiries: Option<Expiries>,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Expiries {
+    /// For the keys that were here before this record began. They may be of any cell's matches, and
+    /// those of format 1 may be in no other cell.
+    earlier_s: u32,
+    by_cell: BTreeMap<CellId, u32>,
 }
 
 /// Every cell that a caller has listed, with the time until which keys that bypassed it may be here.
@@ -91,7 +102,8 @@ impl Keys {
     ) -> Result<Reply, Refusal> {
         self.ordered_keys_until_s(now_s, format);
         self.foreign_keys_until_s = expiry(now_s);
-        self.find(key, request, now_s).unwrap_or_else(|| self.insert(key, request, candidate))
+        self.find(key, request, now_s)
+            .unwrap_or_else(|| self.insert(key, request, candidate, now_s, format))
     }
 
     /// The same, in a cell of the key's order. `asked` are the cells that the caller's search has settled.
@@ -118,7 +130,7 @@ impl Keys {
             return Ok(Reply::AskFirst(unsettled));
         }
         self.ordered_keys_until_s = self.ordered_keys_until_s.and(Some(expiry(now_s)));
-        self.insert(asking.key, asking.request, candidate)
+        self.insert(asking.key, asking.request, candidate, now_s, format)
     }
 
     pub fn search(
@@ -151,6 +163,19 @@ impl Keys {
         })
     }
 
+    /// For how much longer a retry may need this key group, which is that of `cell`.
+    ///
+    /// A key of another cell's match is in that cell too. But a key of this cell's match may be nowhere
+    /// else, so a retry would make a second match if this cell were retired.
+    pub fn needed_for_s(&self, cell: CellId, now_s: u32) -> u32 {
+        let until_s = match &self.expiries {
+            _ if self.is_empty() => 0,
+            Some(it) => it.earlier_s.max(it.by_cell.get(&cell).copied().unwrap_or(0)),
+            None => expiry(now_s),
+        };
+        until_s.saturating_sub(now_s)
+    }
+
     /// Every key that has not expired.
     pub fn all(&self, now_s: u32) -> Vec<TiedKey> {
         let earlier = self.earlier.unexpired(now_s).filter_map(|(key, value)| {
@@ -172,6 +197,7 @@ impl Keys {
     pub fn inherit(&mut self, keys: Vec<TiedKey>, now_s: u32) {
         (self.foreign_keys_until_s, self.ordered_keys_until_s) =
             (expiry(now_s), Some(expiry(now_s)));
+        self.expiries = None;
         for tied @ TiedKey { key, request, id } in keys {
             if !self.has(&tied, now_s) {
                 self.claims.insert(key, Claim { request, id, made_by_s: None });
@@ -238,9 +264,21 @@ impl Keys {
         Some(if first_request == request { Ok(Reply::Id(id)) } else { Err(Refusal::KeyReused) })
     }
 
-    fn insert(&mut self, key: Digest, request: Digest, id: MatchId) -> Result<Reply, Refusal> {
+    fn insert(
+        &mut self,
+        key: Digest,
+        request: Digest,
+        id: MatchId,
+        now_s: u32,
+        format: Format,
+    ) -> Result<Reply, Refusal> {
         if self.claims.len() + self.earlier.rows() >= KEYS_MAX {
             return Err(Refusal::Full);
+        }
+        if format >= Format(4) {
+            let earlier_s = if self.is_empty() { 0 } else { expiry(now_s) };
+            let begun = Expiries { earlier_s, by_cell: BTreeMap::new() };
+            self.expiries.get_or_insert(begun).by_cell.insert(id.cell(), expiry(now_s));
         }
         self.claims.insert(key, Claim { request, id, made_by_s: None });
         Ok(Reply::Id(id))
@@ -262,6 +300,33 @@ fn expiry(now_s: u32) -> u32 {
 mod tests {
     use super::*;
     use ironfield_protocol::GroupId;
+
+    fn tie(keys: &mut Keys, key: &str, cell: CellId, now_s: u32, format: Format) {
+        let (key, id) = (Digest::of(key.as_bytes()), MatchId::new(cell, GroupId([0; 6]), 1));
+        keys.claim(key, key, id, now_s, format).unwrap();
+    }
+
+    /// A closed cell goes on tying the keys whose home it is, so it never runs out of keys.
+    #[test]
+    fn a_cell_is_needed_for_the_keys_of_its_own_matches_and_of_older_formats_only() {
+        let (own, other) = (CellId(1), CellId(2));
+        for (cell, format, is_needed) in [
+            (own, Format::NEWEST, true),
+            (other, Format::FIRST, true),
+            (other, Format::NEWEST, false),
+        ] {
+            let mut keys = Keys::default();
+            tie(&mut keys, "first", cell, 0, format);
+            for now_s in (60..2 * KEY_LIFE_S).step_by(60) {
+                keys.expire(now_s);
+                tie(&mut keys, &now_s.to_string(), other, now_s, Format::NEWEST);
+                let has_first = keys.all(now_s).iter().any(|it| it.key == Digest::of(b"first"));
+                if has_first || now_s > expiry(60) {
+                    assert_eq!(keys.needed_for_s(own, now_s) > 0, is_needed && has_first);
+                }
+            }
+        }
+    }
 
     /// A busy group compacts sooner than an idle one.
     #[test]

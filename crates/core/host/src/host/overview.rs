@@ -168,6 +168,7 @@ fn recovering_view(id: GroupId, recovery: &Recovery, counts: &mut LoggedMatches)
         learners: members.learners,
         rooms: recovery.log().map_or(0, |log| counts.of(id, log).rooms.len() as u32),
         matches_live: 0,
+        keys_needed_for_s: 0,
         matches_standing: None,
         commits: false,
         recent_elections: 0,

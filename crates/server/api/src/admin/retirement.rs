@@ -9,7 +9,7 @@ use crate::admin::removal::{UNARCHIVED_EVIDENCE, last_files};
 use crate::cell::health::Evidence;
 use crate::rpc::Rpc;
 use crate::rpc::envelope::Target;
-use crate::rpc::leader::unexpected;
+use crate::rpc::leader::{AtCore, unexpected};
 use crate::rpc::members::ListMembers;
 use crate::{Error, Node, Result, matches::archive};
 use futures_util::future::join_all;
@@ -57,7 +57,7 @@ async fn move_to(draft: &mut Draft<'_>, stage: Stage) -> Result<()> {
 }
 
 /// Closes this node's cell to new matches. It succeeds only once the cell may be stopped.
-pub async fn close(node: &Node, as_of: u64) -> Result<()> {
+pub async fn close(node: &Node, as_of: u64, forgets_keys: bool) -> Result<()> {
     ensure_another_is_open(node)?;
     let mut draft = draft_as_of(node, node.info.cell, as_of).await?;
     let was_open = draft.record.stage == Stage::Open;
@@ -66,11 +66,11 @@ pub async fn close(node: &Node, as_of: u64) -> Result<()> {
     if was_open && let Err(refusal) = ensure_another_is_open(node) {
         return move_to(&mut draft, Stage::Open).await.and(Err(refusal));
     }
-    confirm_empty(node, &draft.record).await?;
+    confirm_empty(node, &draft.record, forgets_keys).await?;
     // A create that was under way may have finished since its host was asked.
     move_to(&mut draft, Stage::Sealed).await?;
     let empty = async {
-        let bequests = confirm_empty(node, &draft.record).await?;
+        let bequests = confirm_empty(node, &draft.record, forgets_keys).await?;
         Ok(Stage::Empty { sharers: find_sharers(node, bequests.clone()).await?, bequests })
     };
     match empty.await {
@@ -153,13 +153,40 @@ fn not_yet(node: &Node, why: impl Display) -> Error {
     ))
 }
 
-async fn confirm_empty(node: &Node, record: &CellRecord) -> Result<Vec<Bequest>> {
+async fn confirm_empty(
+    node: &Node,
+    record: &CellRecord,
+    forgets_keys: bool,
+) -> Result<Vec<Bequest>> {
     let hosts = node.own_hosts();
     let answers = node.call_each(&hosts, &ConfirmEmpty(record.clone())).await;
     let explain = |(host, answer): (NodeInfo, Result<Bequest>)| {
         answer.map_err(|why| not_yet(node, format_args!("host {}: {why}", host.id)))
     };
-    hosts.into_iter().zip(answers).map(explain).collect()
+    let bequests = hosts.into_iter().zip(answers).map(explain).collect::<Result<_>>()?;
+    if !forgets_keys {
+        confirm_keys_have_expired(node).await?;
+    }
+    Ok(bequests)
+}
+
+async fn confirm_keys_have_expired(node: &Node) -> Result<()> {
+    // An older host cannot report its keys.
+    if node.membership.versions().in_use() < Format(4) {
+        return Err(not_yet(node, "it does not use format 4, so finish its upgrade first"));
+    }
+    for answer in node.call_each(&node.own_hosts(), &AtCore(Call::Overview)).await {
+        let Reply::Overview(overview) = answer?? else { return Err(unexpected()) };
+        if let Some(left_s @ 1..) = overview.groups.iter().map(|it| it.keys_needed_for_s).max() {
+            let minutes = left_s.div_ceil(60);
+            let why = format!(
+                "it has its matches' idempotency keys for up to {minutes} more minute(s), and without \
+                 them a retried create would make a second match"
+            );
+            return Err(not_yet(node, why));
+        }
+    }
+    Ok(())
 }
 
 /// Finds the cells that could be this one's heir. The tokens are only a moment old, so a cell that

@@ -55,17 +55,9 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
             node.call_cell(cell, &command(id, as_of)).await.map(Reply)
         }
     };
-    let on_cell = |command: fn(u64) -> AdminCommand| {
-        async move |State(node): Shared, Id(cell): Id<CellId>| {
-            let as_of = node.call_cell(cell, &ReadVersion::Cell(cell)).await?;
-            node.call_cell(cell, &command(as_of)).await.map(Reply)
-        }
-    };
     let give_up = |host, as_of| AdminCommand::GiveUp { host, given_up: true, as_of };
     let take_back = |host, as_of| AdminCommand::GiveUp { host, given_up: false, as_of };
     let accept_loss = |host, as_of| AdminCommand::AcceptLoss { host, as_of };
-    let close = |as_of| AdminCommand::CloseCell { as_of };
-    let reopen = |as_of| AdminCommand::ReopenCell { as_of };
     ScopedRoutes::new(node)
         .add(ReadOnly, "/v1/matches", get(list))
         .add(ReadOnly, "/v1/matches/{id}", get(inspect))
@@ -105,8 +97,8 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(Operator, "/v1/cluster/accept-archive", post(accept_archive))
         .add(Operator, "/v1/cluster/accept-damage", post(accept_untraced))
         .add(Operator, "/v1/groups/{id}/accept-damage", post(accept_damage))
-        .add(Operator, "/v1/cells/{id}/close", post(on_cell(close)))
-        .add(Operator, "/v1/cells/{id}/close", delete(on_cell(reopen)))
+        .add(Operator, "/v1/cells/{id}/close", post(close_cell))
+        .add(Operator, "/v1/cells/{id}/close", delete(reopen_cell))
         .add(Operator, "/v1/cells/{id}/retire", post(retire_cell))
         .add(Operator, "/v1/nodes", post(add_node))
         .add(Operator, "/v1/nodes/{id}", delete(on_process(AdminCommand::Remove)))
@@ -149,6 +141,27 @@ async fn accept_damage(
     let cell = cell.or_own(&node);
     let as_of = node.call_cell(cell, &ReadVersion::Group(group)).await?;
     node.call_cell(cell, &AdminCommand::AcceptDamage { group, as_of }).await.map(Reply)
+}
+
+#[derive(Deserialize)]
+struct Closing {
+    #[serde(default)]
+    forget_keys: bool,
+}
+
+async fn close_cell(
+    State(node): Shared,
+    Id(cell): Id<CellId>,
+    Query(query): Query<Closing>,
+) -> Result<impl IntoResponse> {
+    let as_of = node.call_cell(cell, &ReadVersion::Cell(cell)).await?;
+    let command = AdminCommand::CloseCell { as_of, forgets_keys: query.forget_keys };
+    node.call_cell(cell, &command).await.map(Reply)
+}
+
+async fn reopen_cell(State(node): Shared, Id(cell): Id<CellId>) -> Result<impl IntoResponse> {
+    let as_of = node.call_cell(cell, &ReadVersion::Cell(cell)).await?;
+    node.call_cell(cell, &AdminCommand::ReopenCell { as_of }).await.map(Reply)
 }
 
 #[derive(Deserialize)]

@@ -42,7 +42,9 @@ fn assert_refused(lab: &Lab, command: &str, words: &str) {
 }
 
 fn close(lab: &Lab) {
-    until("the cell is empty", || lab.run(11, "admin close-cell 2").status.success().then_some(()));
+    until("the cell is empty", || {
+        lab.run(11, "admin close-cell 2 --forget-keys").status.success().then_some(())
+    });
 }
 
 fn close_and_stop(lab: &mut Lab) {
@@ -222,7 +224,7 @@ fn the_retry_of_an_interrupted_create_puts_no_match_in_a_cell_that_was_found_emp
     let live = || until("a list", || api.try_get::<MatchPage>("/v1/matches?cell=2")).matches;
     until("the cell is empty", || {
         live().iter().for_each(|it| drop(api.call(&format!("POST /v1/matches/{}/end", it.id))));
-        lab.run(11, "admin close-cell 2").status.success().then_some(())
+        lab.run(11, "admin close-cell 2 --forget-keys").status.success().then_some(())
     });
     (0..150).for_each(|key| drop(create(&api, key).unwrap()));
     assert_eq!(live().len(), 0);
@@ -377,15 +379,32 @@ fn accepting_a_cells_loss_does_not_shorten_the_life_of_its_replays() {
 }
 
 #[test]
-#[should_panic(expected = "a second match")]
-fn a_key_outlives_the_cell_of_its_match() {
+fn a_cell_is_not_stopped_while_it_has_the_keys_of_its_matches() {
     let (mut lab, _etcd) = two_cells("");
     let api = lab.api(11);
     let create = |key: u32| api.create(&key.to_string(), json!({})).status.id;
     let (key, id) = (0..).map(|key| (key, create(key))).find(|it| it.1.cell().0 == 2).unwrap();
     api.call(&format!("POST /v1/matches/{id}/end")).bytes();
-    close_and_stop(&mut lab);
+    until("only the keys are left", || {
+        let output = lab.run(11, "admin close-cell 2");
+        assert!(!output.status.success(), "a retry could make a second match");
+        text(&output).contains("idempotency keys").then_some(())
+    });
+    assert_eq!(create(key), id);
+    LEAVING.into_iter().for_each(|id| lab.kill(id));
+    assert_refused(&lab, "admin retire-cell 2", "run `close-cell`");
+}
+
+#[test]
+fn a_cell_that_has_only_the_keys_of_other_cells_matches_is_retired_and_they_still_hold() {
+    let (mut lab, _etcd) = two_cells("");
+    until("the cell is empty", || lab.run(11, "admin close-cell 2").status.success().then_some(()));
+    let api = lab.api(21);
+    let create = |api: &Api, key: u32| api.create(&key.to_string(), json!({})).status.id;
+    let ids = Vec::from_iter((0..16).map(|key| create(&api, key)));
+    until("the cell is empty", || lab.run(11, "admin close-cell 2").status.success().then_some(()));
+    LEAVING.into_iter().for_each(|id| lab.kill(id));
     lab.run_ok(11, "admin retire-cell 2");
     await_cells(&lab, 11, 1);
-    assert_eq!(create(key), id, "a second match");
+    assert_eq!(Vec::from_iter((0..16).map(|key| create(&lab.api(11), key))), ids);
 }

@@ -38,6 +38,7 @@ fn sound_cell() -> Evidence {
             commits: leads,
             recent_elections: 0,
             matches_live: 5,
+            keys_needed_for_s: 0,
             matches_standing: Some(0),
             log_lost: false,
             stopped_matches: Vec::new(),
