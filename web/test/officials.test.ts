@@ -7,7 +7,7 @@ import type { Timeline } from "../console/src/timeline/wire.js";
 import type { Dev, Relative } from "../console/src/wire.js";
 import { referenceGame } from "../game/game.js";
 import type { Pass } from "../sdk/src/index.js";
-import { card, follow, openPage, press } from "./support/browser.js";
+import { card, checkAtEachWidth, follow, openPage, press } from "./support/browser.js";
 import { join } from "./support/player.js";
 import { startDev, startHosts, until } from "./support/server.js";
 
@@ -64,7 +64,7 @@ function withTimeline(page: Page, change: (timeline: Timeline) => void = () => {
   return page.route("**/timeline", (route) => route.fulfill({ json }));
 }
 
-test("a divergence names the player who had the seat at its turn", async (t) => {
+test("a divergence names the player who sent the hash, though the seat has changed hands since", async (t) => {
   const { api, passes, id, page, open } = await start(t, {
     spec: { seats: 3, turn_hz: 30 },
     players: ["ann", "bob", "cat"],
@@ -88,6 +88,27 @@ test("a divergence names the player who had the seat at its turn", async (t) => 
   assert.equal(await card(page, "Seat 1").locator('[data-fact="Players"]').textContent(), "bob");
   await open("/divergences/abc");
   await page.getByText("That is not a turn's number").waitFor();
+});
+
+test("a divergence names the substitute who sent a hash of a turn before their time", async (t) => {
+  const { api, id, page, open, play } = await start(t, {
+    spec: { seats: 3, turn_hz: 30 },
+    players: ["ann", "bob", "cat"],
+  });
+  await play(60);
+  const { pass } = await api.json<{ pass: Pass }>(`/v1/matches/${id}/seats/1/reissue`, {
+    player: "max",
+  });
+  join(t, api, pass, undefined, { ...referenceGame, hash: () => 1n });
+  const { turn } = await until(
+    "it diverges",
+    async () => (await api.match(id)).room.postmortems?.[0],
+  );
+  const reissuedAt = (await api.match(id)).result!.seats[1]!.occupants[1]!.from_turn!;
+  assert.ok(turn < reissuedAt, "the flag is of a turn that Bob had played");
+  await open(`/divergences/${turn}`);
+  assert.equal(await card(page, "Seat 1").locator('[data-fact="Players"]').textContent(), "max");
+  await checkAtEachWidth(page, "divergence");
 });
 
 test("a suspended match is called so, and nobody is told to find its winner", async (t) => {

@@ -14,7 +14,7 @@ import {
 } from "../format.js";
 import { useFetched } from "../hooks.js";
 import { Action, Badge, Card, Empty, Facts, Heading, Problem } from "../parts/basics.js";
-import type { MatchStatus, SeatResult, SeatSet } from "../wire.js";
+import type { MatchStatus, SeatSet } from "../wire.js";
 import { useMatch } from "./match.js";
 
 const REFRESH_MS = 2000;
@@ -31,6 +31,8 @@ export interface DivergenceReport {
 interface Side {
   hash: string;
   seats: SeatSet;
+  /** Who sent this hash. That may be a substitute who was catching up. It is empty if it was not recorded. */
+  senders?: { seat: number; player: string | null }[];
   parts: { seats: SeatSet; hashes: { name: string; hash: string }[] } | null;
   state: { len: number } | null;
 }
@@ -96,7 +98,7 @@ function SideCard({
 }) {
   const seats = seatsIn(side.seats);
   const everyone = report.sides.flatMap((it) => seatsIn(it.seats));
-  const players = seats.flatMap((seat) => playerAt(match.result?.seats[seat], report.turn) ?? []);
+  const players = (side.senders ?? []).flatMap((it) => it.player ?? []);
   const path = `/v1/matches/${match.id}/divergences/${report.turn}/states/${side.hash}`;
   const facts = {
     ...(players.length > 0 && players.length <= SEATS_LISTED && { Players: players.join(", ") }),
@@ -116,12 +118,6 @@ function SideCard({
       )}
     </Card>
   );
-}
-
-/** Who had the seat in that turn. It may have been given to another since. */
-function playerAt(seat: SeatResult | undefined, turn: number): string | null | undefined {
-  if (!seat?.occupants.length) return seat?.player;
-  return seat.occupants.findLast((it) => (it.from_turn ?? 0) <= turn)?.player;
 }
 
 function sideName(side: Side): string {
