@@ -1,6 +1,6 @@
 # A seal left an unknown match out of the feed
 
-**State:** open. **Found by:** an independent test of seals on real hosts.
+**State:** fixed. **Found by:** an independent test of seals on real hosts.
 
 ## How it showed
 
@@ -24,6 +24,11 @@ If no player comes after the seal, no running process or disk of a cell of three
 | Go through the idempotency keys | The host that missed the create has usually missed its key too. It was not built for larger cells |
 | An event for the whole group | Released readers fail on an unknown kind of event |
 
+## Fix
+
+The feed has an event for the whole group after all, but only for a reader that sends `sealed=true`. A match's id begins with its cell and group, so a backend can find its own.
+Every host tries to write the event until the register says that one has, so it needs no replica of the group. A group that is given up without a trace gets one too.
+
 ## Test
 
-`a_match_that_no_remaining_disk_knows_reaches_the_archive` is expected to fail.
+`the_feed_names_the_group_of_a_match_that_no_remaining_disk_knows`, `a_seal_reaches_the_feed_once_whichever_host_can_write_and_however_often_they_restart`.

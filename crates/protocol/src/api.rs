@@ -576,6 +576,14 @@ pub enum FeedEvent {
         /// The match's last status, whose `cut_off` is set.
         status: MatchStatus,
     },
+    /// An operator has sealed a group of matches, or given it up. Any match of it that no remaining disk knows
+    /// is lost, and gets no event of its own. Only a reader that asks gets these.
+    Sealed {
+        /// The group, as `health` names it.
+        group: GroupId,
+        /// What the id of each of its matches begins with.
+        id_prefix: String,
+    },
 }
 
 /// The body of every answer that is not a success.

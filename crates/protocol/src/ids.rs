@@ -136,6 +136,11 @@ impl MatchId {
         MatchId(id)
     }
 
+    /// What the text of every id in this cell and group begins with.
+    pub fn prefix(cell: CellId, group: GroupId) -> String {
+        format!("{:04x}{group}", cell.0)
+    }
+
     /// The cell that holds the match.
     pub fn cell(self) -> CellId {
         CellId(u16::from_be_bytes([self.0[0], self.0[1]]))

@@ -5,8 +5,8 @@ use crate::feed::{Begun, FeedWriter};
 use crate::heads::hearers;
 use crate::{Head, Keeper, Name, with_failure_domains};
 use bytes::Bytes;
-use ironfield_protocol::NodeId;
 use ironfield_protocol::api::{FeedEvent, MatchStatus};
+use ironfield_protocol::{CellId, GroupId, MatchId, NodeId};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -134,6 +134,14 @@ impl<R: Clone> Archiver<R> {
         } else {
             self.announce(request, events);
         }
+        request
+    }
+
+    /// Puts an event in the feed for each of these groups of `cell`.
+    pub fn announce_seals(&mut self, cell: CellId, groups: &[GroupId]) -> RequestId {
+        let request = RequestId(self.new_id());
+        let event = |&group| FeedEvent::Sealed { group, id_prefix: MatchId::prefix(cell, group) };
+        self.announce(request, groups.iter().map(event).collect());
         request
     }
 

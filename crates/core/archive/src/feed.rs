@@ -26,6 +26,9 @@ pub struct Batch {
     /// The `cut_off` events, which are apart so that a build of format 1 can read the others.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cut_offs: Vec<FeedEvent>,
+    /// The `sealed` events, which are apart so that a build of format 3 can read the others.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub seals: Vec<FeedEvent>,
 }
 
 /// Events, and the requests that are complete once those events are stored.
@@ -108,7 +111,10 @@ impl FeedWriter {
         if events.len() == 0 {
             return Some(Begun::AlreadyStored);
         }
-        let (cut_offs, events) = events.partition(|it| matches!(it, FeedEvent::CutOff { .. }));
+        let (seals, events): (_, Vec<_>) =
+            events.partition(|it| matches!(it, FeedEvent::Sealed { .. }));
+        let (cut_offs, events) =
+            events.into_iter().partition(|it| matches!(it, FeedEvent::CutOff { .. }));
         if self.stream != self.next_stream {
             (self.stream, self.last_stored) = (self.next_stream, None);
         }
@@ -118,7 +124,7 @@ impl FeedWriter {
         self.next_number += 1;
         Some(Begun::Write(
             name,
-            Batch { name: Some(name), previous, previous_unix_s, events, cut_offs },
+            Batch { name: Some(name), previous, previous_unix_s, events, cut_offs, seals },
         ))
     }
 
@@ -163,6 +169,6 @@ fn status_in(event: &FeedEvent) -> Option<Name> {
         FeedEvent::Result { status } | FeedEvent::CutOff { status } => {
             Some(Name::of_match(status)[1])
         }
-        FeedEvent::Divergence { .. } => None,
+        FeedEvent::Divergence { .. } | FeedEvent::Sealed { .. } => None,
     }
 }

@@ -68,9 +68,9 @@ impl PageReader<'_> {
                 return;
             }
             *next = number + 1;
-            let Batch { mut events, cut_offs, .. } =
+            let Batch { mut events, cut_offs, seals, .. } =
                 self.ahead.remove(&id).flatten().expect("it has come");
-            events.extend(cut_offs);
+            events.extend(cut_offs.into_iter().chain(seals));
             self.weight += events.iter().map(weight).sum::<usize>();
             self.read.insert(id, events);
         }
@@ -99,7 +99,7 @@ impl PageReader<'_> {
 
 fn weight(event: &FeedEvent) -> usize {
     match event {
-        FeedEvent::Divergence { .. } => 1,
+        FeedEvent::Divergence { .. } | FeedEvent::Sealed { .. } => 1,
         FeedEvent::Result { status } | FeedEvent::CutOff { status } => {
             status.spec.seats.div_ceil(SMALL_MATCH_SEATS).into()
         }

@@ -83,6 +83,7 @@ fn run(archiver: &mut Archiver<()>, fails: impl Fn(Name, u32) -> bool) -> Outcom
                         FeedEvent::Divergence { .. } => 'D',
                         FeedEvent::Result { .. } => 'R',
                         FeedEvent::CutOff { .. } => 'C',
+                        FeedEvent::Sealed { .. } => 'S',
                     };
                     outcome.batches.push((previous, events.iter().map(letter).collect()));
                 }

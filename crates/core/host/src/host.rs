@@ -21,6 +21,7 @@ mod peers;
 mod periodic;
 mod register;
 mod replicas;
+mod seal_events;
 mod sealed_keys;
 mod sealing;
 pub mod state;

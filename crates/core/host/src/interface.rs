@@ -252,6 +252,8 @@ pub enum Job {
     /// Find out whether the archive has any of this match, and if so finish archiving it from what
     /// is there.
     AskArchive { room: MatchId, term: u64 },
+    /// Put a `sealed` event for each of these groups in the results feed.
+    AnnounceSeals(Vec<GroupId>),
     /// Replace what the store holds for this host in this founding, or read it if there is nothing to store.
     Witness { founding: FoundingId, to_store: Option<Bytes> },
     /// Put a snapshot in the archive, which may have it already.
@@ -340,6 +342,11 @@ pub enum Done {
         room: MatchId,
         term: u64,
         answer: InArchive,
+    },
+    /// `ok` is set only if the feed has their events.
+    SealsAnnounced {
+        groups: Vec<GroupId>,
+        ok: bool,
     },
     /// It is `None` if the request failed, or if the store lacks the cell's mark.
     Witnessed(Option<StoredRecord>),

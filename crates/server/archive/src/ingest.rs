@@ -6,12 +6,14 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use ironfield_core_archive::{Archiver, Content, Effect, Ended};
 use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::{CellId, GroupId};
 use std::collections::BTreeMap;
 use tokio::sync::{Mutex, mpsc, oneshot};
 
 enum Request {
     Archive(Box<Ended<Blob>>),
     AnnounceDivergences(Vec<MatchStatus>),
+    AnnounceSeals(CellId, Vec<GroupId>),
     StoreOne(Name, Blob),
 }
 
@@ -49,6 +51,13 @@ impl Archive {
         self.submit(Request::AnnounceDivergences(matches)).await
     }
 
+    /// Succeeds once the feed has an event for each of these groups of `cell`.
+    pub async fn announce_seals(&self, cell: CellId, groups: Vec<GroupId>) -> Result<()> {
+        self.submit(Request::AnnounceSeals(cell, groups)).await?;
+        self.save_heads().await;
+        Ok(())
+    }
+
     async fn submit(&self, request: Request) -> Result<()> {
         let (reply, verdict) = oneshot::channel();
         self.ingest.sender.send((request, reply)).await.ok();
@@ -69,6 +78,7 @@ impl Archive {
                     let id = match request {
                         Request::Archive(ended) => core.archive(*ended),
                         Request::AnnounceDivergences(all) => core.announce_divergences(&all),
+                        Request::AnnounceSeals(cell, groups) => core.announce_seals(cell, &groups),
                         Request::StoreOne(name, file) => core.store_one(name, file),
                     };
                     replies.insert(id, reply);

@@ -4,7 +4,7 @@ use crate::mailbox::{Mailbox, Message};
 use bytes::Bytes;
 use ironfield_core_host::{Done, Evidence, EvidenceTask, InArchive, SnapshotTask, StoredRecord};
 use ironfield_protocol::api::MatchStatus;
-use ironfield_protocol::{FoundingId, MatchId};
+use ironfield_protocol::{FoundingId, GroupId, MatchId};
 use ironfield_server_storage::Blob;
 use std::sync::Arc;
 
@@ -24,6 +24,22 @@ pub enum ArchiveJob {
     Snapshot(SnapshotJob),
     Evidence(EvidenceJob),
     Witness(WitnessJob),
+    AnnounceSeals(SealsJob),
+}
+
+/// The groups that need a `sealed` event in the feed. Dropping it answers the core, with a failure unless `is_stored`
+/// has been set.
+pub struct SealsJob {
+    pub groups: Vec<GroupId>,
+    pub is_stored: bool,
+    pub(crate) mailbox: Mailbox,
+}
+
+impl Drop for SealsJob {
+    fn drop(&mut self) {
+        let groups = std::mem::take(&mut self.groups);
+        self.mailbox.post(Message::Done(Done::SealsAnnounced { groups, ok: self.is_stored }));
+    }
 }
 
 /// This host's record in the bucket, to store or to read. Dropping it sends `held` to the core.

@@ -13,7 +13,7 @@ use ironfield_core_archive::{
 use ironfield_core_host::{Done, EvidenceKind, EvidenceTask, SnapshotTask};
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::format::{Format, Needs};
-use ironfield_protocol::{MatchId, NodeId};
+use ironfield_protocol::{GroupId, MatchId, NodeId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -47,6 +47,7 @@ enum Job {
     Match(MatchId),
     Snapshot(SnapshotTask),
     Evidence(EvidenceTask),
+    Seals(Vec<GroupId>),
 }
 
 /// A fault that makes some writes of one kind of object fail, until a job finishes.
@@ -94,6 +95,12 @@ impl ArchiveDriver {
         let needs = Needs::met_by(Format::NEWEST).expect("this build speaks format 2");
         let name = Name::Attachment(needs, task.room, attachment);
         self.jobs.insert(self.core.store_one(name, packed), Job::Evidence(task));
+    }
+
+    pub fn begin_seals(&mut self, groups: Vec<GroupId>, world: &World) {
+        self.prepare(world);
+        let request = self.core.announce_seals(world.scenario.config.cell, &groups);
+        self.jobs.insert(request, Job::Seals(groups));
     }
 
     fn prepare(&mut self, world: &World) {
@@ -163,6 +170,7 @@ impl ArchiveDriver {
                         }
                         Done::EvidenceArchived { task, ok: is_safe }
                     }
+                    Job::Seals(groups) => Done::SealsAnnounced { groups, ok: is_safe },
                     Job::Snapshot(task) => Done::SnapshotArchived { task, ok: is_safe },
                 }))
             }

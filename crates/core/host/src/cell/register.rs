@@ -45,6 +45,9 @@ pub struct Register {
     /// Every zone that each host has been in, since a blank disk may return in another than the lost one was in.
     #[serde(default, with = "OptionalSince::<4>")]
     pub zones: BTreeMap<NodeId, BTreeSet<String>>,
+    /// The groups, sealed or given up, that the results feed has an event for.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub announced_seals: BTreeSet<GroupId>,
 }
 
 /// The group that holds the cell's idempotency keys.
@@ -95,6 +98,7 @@ impl Register {
             self.zones.entry(host).or_default().extend(zones);
         }
         self.sealed.extend(other.sealed);
+        self.announced_seals.extend(other.announced_seals);
         self.sealed_holdings.merge(other.sealed_holdings);
         for (group, vintages) in other.disbanded_after_holds {
             self.disbanded_after_holds.entry(group).or_insert(vintages);
@@ -119,8 +123,10 @@ impl Register {
             disbanded_after_holds,
             sealed_holdings,
             zones,
+            announced_seals,
         } = self;
         (departures, disbanded_after_holds) != (&other.departures, &other.disbanded_after_holds)
+            || *announced_seals != other.announced_seals
             || (sealed_holdings, zones) != (&other.sealed_holdings, &other.zones)
             || (founding, key_group, incarnations, sealed)
                 != (&other.founding, &other.key_group, &other.incarnations, &other.sealed)

@@ -70,7 +70,7 @@ impl Sealed {
         let committed = committed_state(id, &log, cx)?;
         let (whole, made) = replay(id, &log, log.last().index, cx.formats.newest)?;
         let last_turns = LastTurns::between(&committed, &whole);
-        let state = seal(committed, &log, &Witnessed::new(), cx.formats.newest);
+        let state = seal(committed, &whole, &log, &Witnessed::new(), cx.formats.newest);
         // Another replica may lack these, and know them to be committed. No two segments have one name.
         for Compacted { number, blocks } in made {
             let segment = SegmentId { group: id, number };
@@ -190,8 +190,10 @@ impl Sealed {
             let witnessed = std::mem::take(&mut self.last_turns).witnessed(earlier);
             if !witnessed.is_empty()
                 && let Ok(committed) = committed_state(self.id, &self.log, cx)
+                && let Ok((whole, _)) =
+                    replay(self.id, &self.log, self.log.last().index, cx.formats.newest)
             {
-                self.state = seal(committed, &self.log, &witnessed, cx.formats.newest);
+                self.state = seal(committed, &whole, &self.log, &witnessed, cx.formats.newest);
                 self.unsaved = Some(cx.wal.set_witnessed(self.id, witnessed));
             }
             // Their feeds have been refused until now.
@@ -262,8 +264,15 @@ fn committed_state(id: GroupId, log: &Log, cx: &Context) -> Result<State, Unread
     Ok(replay(id, log, log.hard_state.commit, cx.formats.newest)?.0)
 }
 
-/// Adds to the state at the commit index what is safe of the later entries, and cuts its matches off.
-fn seal(mut state: State, log: &Log, witnessed: &Witnessed, newest: Format) -> State {
+/// Adds to the state at the commit index what is safe of the later entries, and cuts its matches off. `whole` is the
+/// state at the log's end.
+fn seal(
+    mut state: State,
+    whole: &State,
+    log: &Log,
+    witnessed: &Witnessed,
+    newest: Format,
+) -> State {
     for entry in log.after(log.hard_state.commit) {
         let Body::Command(encoded) = &entry.body else { continue };
         let Ok((format, command)) = newest.read_tagged(encoded) else { continue };
@@ -281,6 +290,6 @@ fn seal(mut state: State, log: &Log, witnessed: &Witnessed, newest: Format) -> S
             _ => {}
         }
     }
-    state.seal();
+    state.seal(whole);
     state
 }

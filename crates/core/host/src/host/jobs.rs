@@ -35,6 +35,7 @@ impl Host {
                 cx.stats.segments_repaired += u64::from(ok);
                 self.replicas.wake(id.group);
             }
+            Done::SealsAnnounced { groups, ok } => self.on_seals_announced(groups, ok),
             Done::Witnessed(stored) => {
                 if stored.is_some() {
                     cx.uploader.standing.on_record(cx.now);

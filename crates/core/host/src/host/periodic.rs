@@ -25,6 +25,7 @@ pub(super) const ORPHANS_KEPT_FOR: Duration = Duration::from_secs(600);
 impl PeriodicTasks {
     pub fn new(now: Time) -> PeriodicTasks {
         PeriodicTasks {
+            announce_seals_at: None,
             next_status: now,
             next_tidy: now,
             next_orphan_sweep: now + ORPHANS_KEPT_FOR,
@@ -56,6 +57,7 @@ impl Host {
         self.cx.wal.add_ages(&self.cx.cell.register.ages);
         self.cx.wal.renew_tablets(now, now - self.cx.config.compact_every);
         self.declare_sealed_holdings();
+        self.announce_seals();
         self.declare_evidence();
         self.report_status();
         self.tend_timelines();

@@ -71,6 +71,8 @@ pub struct PeriodicTasks {
     pub(super) next_status: Time,
     pub(super) next_tidy: Time,
     pub(super) next_orphan_sweep: Time,
+    /// It is `None` while there is no seal to announce, and `Time::NEVER` while a job is doing that.
+    pub(super) announce_seals_at: Option<Time>,
 }
 
 /// A cache of the matches in each recovering replica. Such a replica has applied nothing, so they are

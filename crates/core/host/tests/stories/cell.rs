@@ -102,6 +102,8 @@ pub struct Cell {
     /// While this is set, no host can store a peer's copy of a damaged segment.
     pub repairs_fail: bool,
     pub archive_is_down: bool,
+    /// These hosts fail to archive a match.
+    pub far_from_the_archive: BTreeSet<NodeId>,
     /// How often a host has asked whether the archive has a match.
     pub archive_questions: usize,
     /// What each host has recorded in the bucket, and how many requests they have made of it.
@@ -127,6 +129,8 @@ pub struct Cell {
     pub cut_off_statuses: BTreeMap<(MatchId, u32), MatchStatus>,
     /// The turns that were kept, for each time that a feed was told of a seal.
     pub seals: Vec<u32>,
+    /// The group of each `sealed` event in the feed.
+    pub seal_events: Vec<ironfield_protocol::GroupId>,
     /// Changes the settings of every host that starts from now on.
     pub configure: Option<fn(&mut Config)>,
     /// Each turn that reached the edge, and when it first did.
@@ -664,7 +668,10 @@ impl Cell {
                 return drop(segments.remove(&id));
             }
             Job::Archive(recording) => {
-                let (room, ok) = (recording.status.id, !self.archive_is_down);
+                let (room, ok) = (
+                    recording.status.id,
+                    !self.archive_is_down && !self.far_from_the_archive.contains(&host),
+                );
                 let Recording { status, segments: numbers, tail } = *recording;
                 if let Some(cut_off) = status.cut_off.as_ref().filter(|_| ok) {
                     let mut turns = Vec::new();
@@ -711,6 +718,11 @@ impl Cell {
                 }
                 let bytes = to_store.unwrap_or(record.into());
                 Done::Witnessed(is_reached.then_some(StoredRecord { mark: self.store_mark, bytes }))
+            }
+            Job::AnnounceSeals(groups) => {
+                let ok = !self.archive_is_down && !self.far_from_the_bucket.contains(&host);
+                self.seal_events.extend(groups.iter().filter(|_| ok));
+                Done::SealsAnnounced { groups, ok }
             }
             Job::AskArchive { room, term } => {
                 self.archive_questions += 1;

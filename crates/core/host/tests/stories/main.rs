@@ -29,6 +29,7 @@ mod reach;
 mod rejoining;
 mod relays;
 mod revival;
+mod sealed_orders;
 mod sealing;
 mod sizes;
 mod slow_apply;

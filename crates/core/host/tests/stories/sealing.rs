@@ -658,10 +658,8 @@ fn a_sealed_replica_makes_way_only_once_another_has_archived_its_longer_prefix()
     assert!(cell.deleted.contains(&(c, segment)), "the replica has stayed");
 }
 
-/// A known issue. No disk or process has its id.
 #[test]
-#[should_panic(expected = "the feed has no word of it")]
-fn a_match_that_no_remaining_disk_knows_reaches_the_archive() {
+fn the_feed_names_the_group_of_a_match_that_no_remaining_disk_knows() {
     let mut cell = Cell::new(3);
     let (first, [a, b, c]) = cell.play();
     cell.stop(c);
@@ -672,7 +670,7 @@ fn a_match_that_no_remaining_disk_knows_reaches_the_archive() {
     accept_losses(&mut cell, c, &[a, b]);
     seal(&mut cell, &[c], first);
     cell.idle_s(60);
-    assert_eq!(kept(&cell, id), Some(0), "the feed has no word of it");
+    assert!(kept(&cell, id).is_none() && cell.seal_events == [id.group()]);
 }
 
 /// Seals the group at `last`, which has its only log and has yet to find that its first segment is gone.

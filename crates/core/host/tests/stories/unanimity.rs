@@ -11,7 +11,7 @@ fn start_knowing(cell: &mut Cell, host: NodeId, known: &[NodeId]) {
     cell.give(host, Input::Roster(known.iter().map(member).collect()));
 }
 
-fn claim(cell: &mut Cell, hosts: &[NodeId], serial: u64) -> Option<MatchId> {
+pub fn claim(cell: &mut Cell, hosts: &[NodeId], serial: u64) -> Option<MatchId> {
     let candidate = MatchId::new(CellId(0), GroupId([1; _]), serial);
     let call = Call::Claim { key: Digest::of(b"key"), request: Digest::of(b""), candidate };
     hosts.iter().find_map(|&host| match cell.call(host, call.clone()) {

@@ -1,9 +1,11 @@
 //! `admin accept-archive`: an operator's order to go on with the archive as the hosts find it now.
 
 use crate::admin::nothing_changed;
+use crate::cell::health::Evidence;
 use crate::matches::archive::failed;
 use crate::rpc::Rpc;
 use crate::{Node, Result};
+use ironfield_core_host::RecordWait;
 use ironfield_protocol::NodeInfo;
 use ironfield_server_archive::Name;
 use serde::{Deserialize, Serialize};
@@ -31,7 +33,11 @@ impl Rpc for ReadLoss {
         let ids = Vec::from_iter(hosts.iter().map(|host| host.id));
         let pending = node.host()?.archive.pending_move(node, &ids).await;
         let (as_of, is_awaited) = pending.map_err(nothing_changed)?;
-        if is_awaited {
+        // A new mark also tells the hosts to go on though their records are overdue.
+        let evidence = Evidence::gather(node).await;
+        let is_overdue =
+            evidence.cores().any(|(_, it)| it.record_wait == Some(RecordWait::Overdue));
+        if is_awaited || is_overdue {
             return Ok(Loss::Move(as_of));
         }
         let gaps: Result<Vec<_>> = node.call_each(&hosts, &ListGaps).await.into_iter().collect();

@@ -193,6 +193,9 @@ pub struct ReplicaArgs {
     /// How long a group stays empty before it is disbanded; keep it above an hour [default: 7200]
     #[arg(long, value_parser = seconds, help_heading = "Tuning")]
     pub disband_after_s: Option<Duration>,
+    /// After a power cut, matches resume by themselves if the store had been down for less than this before it. A longer time lets more backups pass [default: 120]
+    #[arg(long, value_parser = seconds, help_heading = "Tuning")]
+    pub record_due_within_s: Option<Duration>,
     /// The least time between two syncs of the log [default: 2000]
     #[arg(long, value_parser = value_parser!(u64).range(..=100_000), help_heading = "Tuning")]
     pub sync_batch_us: Option<u64>,

@@ -172,6 +172,7 @@ impl ReplicaArgs {
         set(&mut config.compact_every, self.compact_every_s);
         set(&mut config.linger, self.linger_s);
         set(&mut config.disband_after, self.disband_after_s);
+        set(&mut config.record_due_within, self.record_due_within_s);
         config.periodic_uploads = self.periodic_uploads;
         config.avoid_leading = self.avoid_leading;
         config.format_max = node.format_max();

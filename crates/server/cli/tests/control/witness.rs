@@ -8,7 +8,7 @@ use ironfield_client::{Client, Failure, Notice, Options};
 use ironfield_loadtest::cluster::{ChildGuard, disk};
 use ironfield_protocol::CutOffReason;
 use ironfield_protocol::api::ProblemCode::Conflict;
-use ironfield_protocol::api::{Created, MatchPage, Phase};
+use ironfield_protocol::api::{Created, FeedEvent, FeedPage, MatchPage, Phase};
 use serde_json::json;
 use std::time::Duration;
 
@@ -71,6 +71,61 @@ fn backups_of_every_disk_are_exposed_though_all_have_rebooted_and_no_player_retu
     lab.run_ok(1, &format!("admin accept-damage {}", id.group()));
     let status = lab.api(1).status_once(id, |status| status.cut_off.is_some());
     assert_eq!(status.cut_off.unwrap().reason, CutOffReason::Sealed);
+
+    let seals = |query: &str| {
+        let events = lab.api(2).try_get::<FeedPage>(&format!("/v1/feed?{query}"))?.events;
+        let prefix = |event| match event {
+            FeedEvent::Sealed { id_prefix, .. } => Some(id_prefix),
+            _ => None,
+        };
+        Some(Vec::from_iter(events.into_iter().filter_map(prefix)))
+    };
+    let prefixes = until("the seal is in the feed", || seals("sealed=true")?.pop());
+    assert!(id.to_string().starts_with(&prefixes) && prefixes.len() == 16, "{prefixes}");
+    assert_eq!(until("the feed is read", || seals("cut_off=true")), [""; 0]);
+}
+
+#[test]
+fn a_power_cut_long_into_an_outage_of_the_store_plays_on_after_accept_archive() {
+    let mut lab = Lab::new(false).with_cell("--record-due-within-s 1");
+    let Created { status, passes } = lab.api(1).create("duel", json!({}));
+    let players = Vec::from_iter(passes.iter().map(|pass| play(pass, true)));
+    let advance = |lab: &Lab, by| {
+        let turns = lab.api(1).status_once(status.id, |_| true).room.turns;
+        lab.api(1).status_once(status.id, |status| status.room.turns > turns + by);
+    };
+    advance(&lab, 10);
+    lab.store.kill();
+    advance(&lab, 30);
+    cut_power(&mut lab);
+    lab.store.restart().unwrap();
+    (1..=3).for_each(|host| lab.start(host));
+    (1..=3).for_each(|host| {
+        lab.await_problem(1, &format!("Host {host} has rebooted, and its record"))
+    });
+    assert_eq!(lab.api(1).call(&format!("GET /v1/matches/{}", status.id)).status, 503);
+
+    lab.run_ok(1, "admin accept-archive");
+    advance(&lab, 10);
+    end(&lab.api(1), status.id);
+    let worlds = Vec::from_iter(players.into_iter().map(|it| it.join().unwrap().hash()));
+    assert_eq!(worlds, [worlds[0]; 2]);
+}
+
+#[test]
+fn an_emptied_store_does_not_let_backups_pass() {
+    let mut lab = Lab::new(false).with_cell("");
+    let id = lab.api(1).create_running("witnessed");
+    back_up(&mut lab);
+    cut_power(&mut lab);
+    lab.store.empty().unwrap();
+    copy(&lab, "backup", "data");
+    (1..=3).for_each(|host| lab.start(host));
+    lab.await_problem(1, "accept-archive");
+    // A host asks every two seconds.
+    std::thread::sleep(Duration::from_secs(5));
+    (1..=3).for_each(|host| lab.await_problem(1, &format!("Host {host} has rebooted, and waits")));
+    assert_eq!(lab.api(1).call(&format!("GET /v1/matches/{id}")).status, 503);
 }
 
 #[test]

@@ -15,7 +15,7 @@ pub use scrub::Scrubbed;
 
 use crate::Tuning;
 use crate::archive::{
-    ArchiveJob, Archiver, EvidenceJob, Question, Receipt, SnapshotJob, WitnessJob,
+    ArchiveJob, Archiver, EvidenceJob, Question, Receipt, SealsJob, SnapshotJob, WitnessJob,
 };
 use crate::mailbox::{Caller, Download, Mailbox, Message};
 use budget::Class;
@@ -189,6 +189,14 @@ impl Jobs {
                     let mailbox = reader.mailbox.clone();
                     let job = WitnessJob { founding, to_store, held: None, mailbox };
                     archiver(ArchiveJob::Witness(job));
+                });
+            }
+            Job::AnnounceSeals(groups) => {
+                let archiver = self.archiver.clone();
+                run(&self.witness, move |reader| {
+                    let job =
+                        SealsJob { groups, is_stored: false, mailbox: reader.mailbox.clone() };
+                    archiver(ArchiveJob::AnnounceSeals(job));
                 });
             }
             Job::AskArchive { room, term } => {

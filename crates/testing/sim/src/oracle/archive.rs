@@ -102,9 +102,20 @@ impl Oracle {
                 self.room_of(status.id).into_iter().for_each(|it| self.on_cut_off(it, &cut_off));
                 Some((status.id, Some(cut_off.turns)))
             }
+            FeedEvent::Sealed { group, .. } => {
+                let is_true = self.causes.given_up.contains(&group);
+                self.expect("feed", is_true, || format!("nobody has sealed group {group}"));
+                None
+            }
             FeedEvent::Divergence { .. } => None,
         };
-        batch.events.into_iter().chain(batch.cut_offs).filter_map(version).collect()
+        batch
+            .events
+            .into_iter()
+            .chain(batch.cut_offs)
+            .chain(batch.seals)
+            .filter_map(version)
+            .collect()
     }
 
     /// Checks that a match is archived without its replay only on an operator's command.

@@ -85,6 +85,12 @@ impl Node {
                 job.held =
                     store.mark_number().zip(held).map(|(mark, bytes)| StoredRecord { mark, bytes });
             }
+            ArchiveJob::AnnounceSeals(mut job) => {
+                match archive.announce_seals(self.info.cell, job.groups.clone()).await {
+                    Ok(()) => job.is_stored = true,
+                    Err(error) => tracing::warn!(%error, "cannot put a sealed group in the feed"),
+                }
+            }
             ArchiveJob::Ask(mut question) => {
                 let id = question.room;
                 match archive.complete_match(id).await {

@@ -34,6 +34,9 @@ pub struct ReadResults {
     /// The retirements that the asking node knows of.
     #[serde(default, with = "OptionalSince::<3>")]
     heirs: Vec<(CellId, CellId)>,
+    /// Whether the reader wants `sealed` events. A cell has none until it uses format 4.
+    #[serde(default, with = "OptionalSince::<4>")]
+    wants_seals: bool,
 }
 
 impl ReadResults {
@@ -42,10 +45,19 @@ impl ReadResults {
         text: &str,
         key: String,
         wants_cut_offs: bool,
+        wants_seals: bool,
         wait: Duration,
         heirs: Vec<(CellId, CellId)>,
     ) -> Result<ReadResults> {
-        Ok(ReadResults { cell, cursor: Cursor::parse(text)?, key, wants_cut_offs, wait, heirs })
+        Ok(ReadResults {
+            cell,
+            cursor: Cursor::parse(text)?,
+            key,
+            wants_cut_offs,
+            wait,
+            heirs,
+            wants_seals,
+        })
     }
 }
 
@@ -86,7 +98,11 @@ impl Rpc for ReadResults {
             let before = place.positions.clone();
             let (mut events, held_up) =
                 archive.read_page(node, backlog, &mut place.positions, deadline).await;
-            events.retain(|it| self.wants_cut_offs || !matches!(it, FeedEvent::CutOff { .. }));
+            events.retain(|it| match it {
+                FeedEvent::CutOff { .. } => self.wants_cut_offs,
+                FeedEvent::Sealed { .. } => self.wants_seals,
+                FeedEvent::Result { .. } | FeedEvent::Divergence { .. } => true,
+            });
             if events.is_empty() {
                 // Batches that held nothing for this reader do not show that it has caught up.
                 if has_advanced(&before, &place.positions) {

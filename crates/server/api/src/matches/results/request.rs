@@ -30,6 +30,9 @@ pub struct FeedQuery {
     /// Whether the reader knows the event `cut_off`.
     #[serde(default)]
     cut_off: bool,
+    /// Whether it knows the event `sealed`.
+    #[serde(default)]
+    sealed: bool,
     /// For how many seconds to wait, rather than answer with no events.
     #[serde(default)]
     wait: f64,
@@ -54,6 +57,7 @@ impl Node {
                 &query.cursor,
                 key.clone(),
                 query.cut_off,
+                query.sealed,
                 wait,
                 view.heirs(),
             )?;
@@ -75,6 +79,8 @@ impl Node {
 /// Whether the event's match has `search` in its label or in a player's id.
 fn mentions(event: &FeedEvent, search: &Text) -> bool {
     match event {
+        // Nothing is known of the matches that it has lost.
+        FeedEvent::Sealed { .. } => true,
         FeedEvent::Divergence { label, .. } => search.is_in(label),
         FeedEvent::Result { status } | FeedEvent::CutOff { status } => {
             search.is_in(&status.label) || players_of(status).any(|id| search.is_in(id))
