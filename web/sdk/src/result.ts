@@ -139,13 +139,13 @@ export interface FormerOccupant {
 export class AdjudicationError extends Error {
   override name = "AdjudicationError";
 
-  /** Creates the error. `why` is the reason as a code for programs. */
-  constructor(
-    readonly why:
-      "no_result" | "incomplete" | "other_build" | "matches_no_seat" | "unlisted_forgery",
-    message: string,
-  ) {
+  /** The reason as a code for programs. `message` has it as a sentence for people. */
+  readonly why: "no_result" | "incomplete" | "other_build" | "matches_no_seat" | "unlisted_forgery";
+
+  /** Creates the error. */
+  constructor(why: AdjudicationError["why"], message: string) {
     super(message);
+    this.why = why;
   }
 }
 
