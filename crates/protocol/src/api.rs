@@ -7,14 +7,14 @@ mod seating;
 
 mod saves;
 
-use crate::format::{Format, Needs, OptionalSince, Since};
+use crate::format::{Format, OptionalSince, Since};
 use crate::ledger::Ledger;
 use crate::registration::Policy;
 use crate::turn::{Divergence, EndReason};
 use crate::{CellId, GroupId, MatchId, NodeId, PassGeneration, Seat, StateHash, TurnNumber};
 use crate::{CutOff, MatchResult, Remarks};
 use crate::{MatchSpec, NodeInfo};
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use serde::{Deserialize, Serialize};
 
 pub use crate::Pass;
 pub use cells::{CellLoad, CellSummary, Cells};
@@ -124,7 +124,7 @@ pub enum PauseCause {
 
 /// The stages of a match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self", rename_all = "snake_case")]
+#[serde(rename_all = "snake_case")]
 pub enum Phase {
     /// The match was created from a recorded log, which is still being saved.
     Loading,
@@ -150,35 +150,6 @@ impl Phase {
     }
 }
 
-/// Completes the serde traits of an enum with a variant of format 2, which can have no `Needs` because
-/// it is a plain string in JSON.
-macro_rules! with_variant_of_format_2 {
-    ($name:ident, $variant:pat) => {
-        impl Serialize for $name {
-            fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-                if matches!(self, $variant) {
-                    Needs::<2>::check(to.is_human_readable()).map_err(ser::Error::custom)?;
-                }
-                $name::serialize(self, to)
-            }
-        }
-
-        impl<'de> Deserialize<'de> for $name {
-            fn deserialize<D: Deserializer<'de>>(from: D) -> Result<$name, D::Error> {
-                let is_self_describing = from.is_human_readable();
-                let value = $name::deserialize(from)?;
-                if matches!(value, $variant) {
-                    Needs::<2>::check(is_self_describing).map_err(de::Error::custom)?;
-                }
-                Ok(value)
-            }
-        }
-    };
-}
-
-with_variant_of_format_2!(Phase, Phase::CutOff);
-with_variant_of_format_2!(Presence, Presence::Open);
-
 /// One seat of a match's status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SeatStatus {
@@ -195,7 +166,7 @@ pub struct SeatStatus {
 
 /// Whether a seat's player is in the match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self", rename_all = "snake_case")]
+#[serde(rename_all = "snake_case")]
 pub enum Presence {
     /// The player has never connected.
     Expected,

@@ -15,7 +15,7 @@ pub const VERSION_2: u8 = 2;
 /// How a ticket begins if its match needed version 2 when it was issued.
 pub const VERSION_2_TICKET_PREFIX: &str = "2.";
 /// The token of a `Ping` that goes with a `Hello` of version 1, and says that the client speaks version 2
-/// as well. It is the one message that every edge takes from a spectator too, and only an older edge answers.
+/// as well. It is the one message that every edge takes from a spectator too.
 pub const SPEAKS_VERSION_2: u32 = 0xF1E1_D002;
 
 /// The version that a client names along with this ticket. It is the oldest that will do, so a small

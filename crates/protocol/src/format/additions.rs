@@ -109,9 +109,8 @@ impl<const N: u8> Needs<N> {
         (format >= Format(N)).then_some(Needs(()))
     }
 
-    /// Fails unless the variant may be written or read. It serves by itself for a variant that can have
-    /// no field, because it is a plain string in JSON.
-    pub(crate) fn check(is_self_describing: bool) -> Result<(), String> {
+    /// Fails unless the variant may be written or read.
+    fn check(is_self_describing: bool) -> Result<(), String> {
         match is_present(N, is_self_describing) {
             true => Ok(()),
             false => Err(format!("a variant of format {N} is used")),

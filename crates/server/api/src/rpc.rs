@@ -181,20 +181,12 @@ impl Node {
 
     /// Calls the node at `to`, in the newest format that both ends speak.
     pub(crate) async fn call_at<R: Rpc>(&self, to: &Target, request: &R) -> Result<R::Response> {
-        let too_old = || format!("{} is too old; finish upgrading the cluster first", to.url);
-        self.call_unless_too_old(to, request).await?.ok_or_else(|| Error::unavailable(too_old()))
-    }
-
-    /// The same, with `None` if either end is older than this call.
-    pub(crate) async fn call_unless_too_old<R: Rpc>(
-        &self,
-        to: &Target,
-        request: &R,
-    ) -> Result<Option<R::Response>> {
         let url = &to.url;
         let mut format = self.newest_format_for(request);
         let too_old = || match request.needs() {
-            Format::FLOOR => Ok(None),
+            Format::FLOOR => Err(Error::unavailable(format_args!(
+                "{url} is too old; finish upgrading the cluster first"
+            ))),
             needed => Err(Error::conflict(format_args!(
                 "that was not passed on to {url}, and cannot be done until every node is upgraded and speaks format {needed}"
             ))),
@@ -223,7 +215,7 @@ impl Node {
                     theirs.check_floor().map_err(|why| Error::caused_by(url, why))?;
                     format = theirs;
                 }
-                (_, answer) => return answer.map(Some),
+                (_, answer) => return answer,
             }
         }
     }

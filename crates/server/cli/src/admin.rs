@@ -211,11 +211,9 @@ fn other_keys(ours: &KeyDigests, cells: &KeyDigests) -> Vec<Problem> {
 
 const REMEDIES: &str = "Each [name] has a remedy in docs/runbook.md#alerts-and-problems.";
 
-/// Each problem with its name, unless an older host has left that out.
+/// Each problem with its name.
 fn named(problems: &[String], names: &[String]) -> Vec<String> {
-    let names =
-        names.iter().map(|name| format!(" [{name}]")).chain(std::iter::repeat(String::new()));
-    problems.iter().zip(names).map(|(problem, name)| format!("{problem}{name}")).collect()
+    problems.iter().zip(names).map(|(problem, name)| format!("{problem} [{name}]")).collect()
 }
 
 fn accept_damage(client: &Client, group: GroupId) -> RequestBuilder {

@@ -1,5 +1,5 @@
 //! What format 1 recorded of a log's eras and of operators' commands. Nothing reads it. It is copied from
-//! checkpoint to checkpoint, for the hosts that an upgrade has yet to reach.
+//! checkpoint to checkpoint, so that every replica writes the same bytes.
 
 use crate::raft::position::Position;
 use ironfield_protocol::NodeId;

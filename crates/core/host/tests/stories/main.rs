@@ -11,6 +11,7 @@ mod disbanding;
 mod feeds;
 mod findings;
 mod forgetting;
+mod formats;
 mod founding;
 mod hold;
 mod hold_trigger;

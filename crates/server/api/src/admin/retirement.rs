@@ -14,7 +14,7 @@ use crate::rpc::members::ListMembers;
 use crate::{Error, Node, Result, matches::archive};
 use futures_util::future::join_all;
 use ironfield_core_host::{Call, Reply, Role};
-use ironfield_protocol::format::{Format, OptionalSince};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, NodeInfo};
 use ironfield_server_membership::{Bequest, CellRecord, Draft, Stage};
 use serde::{Deserialize, Serialize};
@@ -227,7 +227,6 @@ pub struct CouldInherit {
     /// The host is to answer only for itself.
     is_forwarded: bool,
     /// The format in which `cell` has written its archive, if each host must speak that.
-    #[serde(default, with = "OptionalSince::<3>")]
     format: Option<Format>,
 }
 

@@ -29,7 +29,6 @@ use futures_util::future::join_all;
 pub use headroom::Ratchet;
 use ironfield_protocol::CellId;
 use ironfield_protocol::api::{CellLoad, ProblemCode};
-use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::limits::packets_per_s;
 use ironfield_server_membership::gossip::LocalNode;
 use ironfield_server_membership::{Load, NodeLimits, NodeLoad};
@@ -91,7 +90,6 @@ impl RequestId {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Reserve {
     demand: Demand,
-    #[serde(default, with = "OptionalSince::<2>")]
     watched: Option<Watched>,
     request: RequestId,
     /// The caller takes this host for the coordinator, so the request goes no further.

@@ -44,12 +44,9 @@ impl Problem {
     pub const UNTRACED_LOSS: &str = "A group may be gone without a trace, so searches name this cell as incomplete. \
         Once no lost disk will come back, run `ironfield admin accept-damage --untraced`.";
 
-    /// Adds it to an answer's `problems` and `problem_names`. If an older host left the first
-    /// problems without names, this one gets none either, or it would be taken for another's.
+    /// Adds it to an answer's `problems` and `problem_names`.
     pub fn add_to(self, texts: &mut Vec<String>, names: &mut Vec<String>) {
-        if names.len() == texts.len() {
-            names.push(format!("{:?}", self.name));
-        }
+        names.push(format!("{:?}", self.name));
         texts.push(self.text);
     }
 }

@@ -4,7 +4,6 @@ use crate::rpc::Rpc;
 use crate::{Node, Result, cell::telemetry};
 use ironfield_core_host::{Call, Overview, Reply};
 use ironfield_protocol::api::{NodeState, NodeStatus};
-use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::{CellId, NodeId, NodeInfo};
 use ironfield_server_membership::Load;
 use ironfield_server_net::keys::KeysSummary;
@@ -34,19 +33,14 @@ pub struct NodeReport {
     /// The time by the node's own clock, if it answered.
     pub unix_s: Option<i64>,
     /// Why etcd does not list the cell, if this is a host of a founded cell, or one that etcd fails.
-    #[serde(default, with = "OptionalSince::<2>")]
     pub unlisted: Option<String>,
     /// The node's own setting.
-    #[serde(default, with = "OptionalSince::<2>")]
     pub region: Option<String>,
     /// The cells that the key group has heard of, and of which this host has no record.
-    #[serde(default, with = "OptionalSince::<3>")]
     pub unrecorded_cells: Vec<CellId>,
     /// The hosts whose API did not answer this node's latest call.
-    #[serde(default, with = "OptionalSince::<3>")]
     pub unanswering_apis: Vec<NodeId>,
     /// Whether its data directory is known to have evidence of a divergence, which the archive may lack.
-    #[serde(default, with = "OptionalSince::<3>")]
     pub has_unarchived_evidence: bool,
 }
 

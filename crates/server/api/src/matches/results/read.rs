@@ -26,13 +26,10 @@ pub struct ReadResults {
     /// The name of the reader's key, which pays for any bookmark.
     key: String,
     /// Whether the reader wants `cut_off` events.
-    #[serde(default, with = "OptionalSince::<2>")]
     wants_cut_offs: bool,
     /// How long to wait for news, if there is none.
-    #[serde(default, with = "OptionalSince::<2>")]
     wait: Duration,
     /// The retirements that the asking node knows of.
-    #[serde(default, with = "OptionalSince::<3>")]
     heirs: Vec<(CellId, CellId)>,
     /// Whether the reader wants `sealed` events. A cell has none until it uses format 4.
     #[serde(default, with = "OptionalSince::<4>")]

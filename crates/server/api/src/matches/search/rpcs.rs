@@ -10,7 +10,6 @@ use futures_util::future::join_all;
 use ironfield_core_host::{Call, Listing, Reply};
 use ironfield_core_search::{Filter, Findings};
 use ironfield_protocol::api::MatchStatus;
-use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::{CellId, MatchId, NodeId, NodeInfo};
 use ironfield_server_archive::indexers;
 use serde::{Deserialize, Serialize};
@@ -22,7 +21,6 @@ pub struct Search {
     pub filter: Filter,
     pub limit: usize,
     /// The retirements that the asking node knows of.
-    #[serde(default, with = "OptionalSince::<3>")]
     pub heirs: Vec<(CellId, CellId)>,
 }
 
