@@ -228,6 +228,11 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} cannot archive ended matches, or record its disk in the bucket" }
 
+      - alert: IronfieldUploadsWaiting
+        expr: ironfield_oldest_upload_wait_seconds > 300
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has waited over five minutes to archive a result, a save or evidence" }
+
       - alert: IronfieldExpiryFailing
         expr: increase(ironfield_archive_expiry_failures_total[1d]) > 1.5
         labels: { severity: ticket }

@@ -392,6 +392,9 @@ pub struct Cluster {
     /// Whether a group may be gone without a trace. Searches are then incomplete until an operator accepts that.
     #[serde(default, with = "OptionalSince::<3>")]
     pub untraced_loss: bool,
+    /// What is wrong but makes no host harder to spare, such as a short outage of the archive, in sentences.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub notices: Vec<String>,
 }
 
 /// How the players of a [`Cluster`] are doing. The minutes are those of the last five, in the cell's own matches.

@@ -1,9 +1,11 @@
 //! Decides when to stop waiting for a request to the store.
 //!
 //! A request may never be answered although the store is up, as when a proxy's backend dies. Its upload cannot be
-//! watched, since buffers on the way hide how far it has got. So a request counts as *stuck* once it has taken
+//! watched, since buffers on the way hide how far it has got. So a write counts as *stuck* once it has taken
 //! unusually long, and one that began later has been answered. It is then sent again on a new connection. Each
 //! further try is allowed four times as long, so a request that is merely slow gets through in the end.
+//!
+//! A read is never sent again. It fails soon enough, and its caller has no time for a second wait.
 
 use ironfield_protocol::Time;
 use std::time::Duration;
@@ -43,7 +45,8 @@ pub struct Try {
     number: u64,
     began: Time,
     bytes: usize,
-    earlier_tries: u32,
+    /// It is `None` for a read.
+    earlier_tries: Option<u32>,
     /// The most uploads that it has been seen to share the link with, itself included.
     sharers: u32,
 }
@@ -65,8 +68,8 @@ impl Default for Requests {
 }
 
 impl Requests {
-    /// Notes a request with a body of this many bytes, of which `earlier_tries` have been stuck.
-    pub fn begin(&mut self, now: Time, bytes: usize, earlier_tries: u32) -> Try {
+    /// Notes a request with a body of this many bytes, and for a write how many `earlier_tries` have been stuck.
+    pub fn begin(&mut self, now: Time, bytes: usize, earlier_tries: Option<u32>) -> Try {
         self.begun += 1;
         self.uploads += u32::from(bytes > 0);
         Try { number: self.begun, began: now, bytes, earlier_tries, sharers: self.uploads }
@@ -80,7 +83,7 @@ impl Requests {
         if waited >= SILENCE_MAX.as_secs_f64() + bytes / BYTES_PER_S_MIN {
             Patience::Fail
         } else if self.newest_answered > open.number
-            && waited >= usual * 4f64.powf(open.earlier_tries.into())
+            && open.earlier_tries.is_some_and(|it| waited >= usual * 4f64.powf(it.into()))
         {
             Patience::Resend
         } else {
@@ -119,9 +122,9 @@ mod tests {
     fn send(all: &mut Requests, bytes: usize, takes: u64, is_store_up: bool) -> (Vec<u64>, bool) {
         let (at, mut tries) = (|s| Time::ZERO + Duration::from_secs(s), Vec::new());
         loop {
-            let mut open = all.begin(at(0), bytes, tries.len() as u32);
+            let mut open = all.begin(at(0), bytes, Some(tries.len() as u32));
             if is_store_up {
-                let other = all.begin(at(0), 0, 0);
+                let other = all.begin(at(0), 0, None);
                 all.on_answer(at(0), &other, true);
                 all.end(&other);
             }
@@ -140,7 +143,7 @@ mod tests {
     }
 
     #[test]
-    fn a_request_is_sent_again_only_if_a_later_one_has_been_answered() {
+    fn a_write_is_sent_again_only_if_a_later_one_has_been_answered() {
         assert_eq!(send(&mut Requests::default(), 0, 99, false), (vec![20], false));
         assert_eq!(send(&mut Requests::default(), 0, 99, true), (vec![3, 12, 20], false));
         assert_eq!(send(&mut Requests::default(), 2 << 20, 999, false), (vec![84], false));

@@ -152,6 +152,11 @@ impl Identity {
         })
     }
 
+    /// Why the last check of the store failed, if it did.
+    pub fn last_failure(&self) -> Option<String> {
+        self.state().failures.cause.clone()
+    }
+
     /// How often the archive has moved.
     pub fn moves(&self) -> u64 {
         self.state().own.record.as_ref().map_or(0, |record| record.moves)

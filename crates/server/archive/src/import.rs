@@ -3,7 +3,7 @@
 //! Each host of a cell kept its own folder, with most objects in three of them. An object is stored if its sound copies
 //! agree, and is then read back. Nothing in the store is ever replaced, so an import can be repeated at any point.
 
-use crate::bucket::{Bucket, cause_of};
+use crate::bucket::{Bucket, Uploads, cause_of};
 use crate::layout::{self, CELLS, FEED, REPLAYS};
 use crate::{Blob, Checksum, Name, Result, blocking, checksum, streaming};
 use anyhow::{Context, anyhow, ensure};
@@ -59,7 +59,8 @@ pub async fn import(
     let cluster = keys.map(Keys::cluster).transpose()?.map(|id| id.to_string());
     let files = Files::of(folders, cluster)?;
     let probe = format!("{CELLS}/import-{}", crate::random());
-    let bucket = Bucket::at(url, keys, probe.into())?;
+    let bucket =
+        Bucket::at(url, keys, probe.into(), Uploads::new(layout::UPLOADS.into(), "import".into()))?;
     let copy_all = async {
         bucket.ensure_writable().await?;
         // A founding keeps a new cell from giving out the ids of the imported matches again.

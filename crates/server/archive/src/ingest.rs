@@ -1,6 +1,6 @@
 //! Drives the [`Archiver`] core: carries out its writes, and passes its verdicts on.
 
-use crate::{Archive, Blob, Cell, Name, Result, checksum};
+use crate::{Archive, Blob, Cell, Name, Result, Source, checksum};
 use anyhow::{Context, anyhow};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use tokio::sync::{Mutex, mpsc, oneshot};
 
 enum Request {
-    Archive(Box<Ended<Blob>>),
+    Archive(Box<Ended<Source>>),
     AnnounceDivergences(Vec<MatchStatus>),
     AnnounceSeals(CellId, Vec<GroupId>),
     StoreOne(Name, Blob),
@@ -35,7 +35,7 @@ impl Default for Queue {
 
 impl Archive {
     /// Succeeds once the match's objects are safe.
-    pub(crate) async fn ingest(&self, ended: Ended<Blob>) -> Result<()> {
+    pub(crate) async fn ingest(&self, ended: Ended<Source>) -> Result<()> {
         self.submit(Request::Archive(Box::new(ended))).await?;
         self.save_heads().await;
         Ok(())
@@ -79,7 +79,7 @@ impl Archive {
                         Request::Archive(ended) => core.archive(*ended),
                         Request::AnnounceDivergences(all) => core.announce_divergences(&all),
                         Request::AnnounceSeals(cell, groups) => core.announce_seals(cell, &groups),
-                        Request::StoreOne(name, file) => core.store_one(name, file),
+                        Request::StoreOne(name, file) => core.store_one(name, file.into()),
                     };
                     replies.insert(id, reply);
                 }
@@ -89,7 +89,7 @@ impl Archive {
                     core.set_stream(self.feed.stream());
                     core.on_written(write, result.is_ok());
                     if let Err(error) = result {
-                        last_failure = format!("{error:#}");
+                        last_failure = crate::cause_of(&error);
                     }
                 }
                 Some((host, head, result)) = tellings.next() => {
@@ -122,11 +122,11 @@ impl Archive {
         }
     }
 
-    async fn write(&self, name: Name, content: Content<Blob>) -> Result<()> {
-        let blob = match content {
-            Content::File(blob) => blob,
-            Content::Json(json) => checksum::with_checksum(&json),
+    async fn write(&self, name: Name, content: Content<Source>) -> Result<()> {
+        let source = match content {
+            Content::File(source) => source,
+            Content::Json(json) => checksum::with_checksum(&json).into(),
         };
-        self.store.put(name, blob).await
+        self.store.put(name, source).await
     }
 }

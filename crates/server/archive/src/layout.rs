@@ -16,6 +16,7 @@
 //! cells/<cell>/horizon/{begun,swept}/<time>    how far the cell's replays have expired
 //! cells/<cell>/feed-heads                      where a closed cell's streams end
 //! cells/<cell>/tokens/<number>                 left by a host to find out who shares its store
+//! uploads/<cell>-<host>-<number>               names an unfinished upload in parts, so that it can be aborted
 //! witness/<cell>/<founding>/<host>             how far that host's disk has come
 //! ```
 
@@ -29,6 +30,7 @@ pub const FORKS: &str = "forks";
 pub const CUT_OFFS: &str = "cut-off";
 pub const FEED: &str = "feed";
 pub const INDEX: &str = "index";
+pub const UPLOADS: &str = "uploads";
 pub const CELLS: &str = "cells";
 
 /// A stream's batches are in subfolders of this many, so that reading its tail lists little of it.

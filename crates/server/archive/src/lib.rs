@@ -33,6 +33,7 @@ mod ingest;
 mod layout;
 mod lookup;
 mod matches;
+mod outline;
 mod pacer;
 mod page;
 mod probes;
@@ -45,6 +46,7 @@ mod watchdog;
 
 pub use attachments::{Attached, Attachments};
 pub use bookmarks::Bookmark;
+pub use bucket::cause_of;
 pub use cell::Cell;
 pub use checksum::{Checksum, read_json};
 pub use find::Part;
@@ -54,7 +56,7 @@ pub use index::indexers;
 pub use ironfield_core_archive::{
     Attachment, Batch, Head, HeadsReport, Keeper, Name, PAGE_EVENTS, Positions,
 };
-pub use ironfield_server_storage::Blob;
+pub use ironfield_server_storage::{Blob, Source};
 pub use lookup::Lookup;
 pub use pacer::Pacer;
 pub use probes::{Probe, ProbeAnswer, Testimony};
@@ -125,6 +127,11 @@ impl Archive {
             .or_else(|| self.store.witness_problem())
     }
 
+    /// Why this host cannot use the store at present, if it cannot.
+    pub fn outage(&self) -> Option<String> {
+        self.identity.last_failure()
+    }
+
     /// Does all of the archive's background work, and never returns.
     pub async fn run(&self, cell: &impl Cell) {
         tokio::join!(
@@ -137,6 +144,7 @@ impl Archive {
             self.keep_indexing(cell),
             self.keep_probing(cell),
             self.keep_expiring(cell),
+            self.store.keep_aborting_uploads(),
             self.keep_offering_what_is_set_aside(),
         );
     }

@@ -6,22 +6,24 @@
 //! found outranks it.
 
 use crate::attachments::enclose;
-use crate::{Archive, Attachments, Blob, Lookup, Name, Part, Result, blocking, read_json};
-use anyhow::{bail, ensure};
+use crate::outline::Outline;
+use crate::{Archive, Attachments, Blob, Lookup, Name, Part, Result, Source, read_json};
+use anyhow::{Context, bail, ensure};
 use ironfield_core_archive::{Ended, status_json};
+use ironfield_protocol::MatchId;
 use ironfield_protocol::api::{MatchStatus, Phase, RoomStatus};
-use ironfield_protocol::replay::{BODY_BYTES_MAX, Header, stream};
-use ironfield_protocol::{MatchId, TurnNumber};
+use ironfield_protocol::replay::Header;
 
 /// What the archive has of one match.
 struct Stored {
     status: Lookup<Blob>,
-    replay: Lookup<Blob>,
+    /// A sound replay has no outline if this version cannot parse it.
+    replay: Lookup<Option<Outline>>,
 }
 
 impl Stored {
     fn is_partly_unreadable(&self) -> bool {
-        [&self.status, &self.replay].iter().any(|it| matches!(it, Lookup::Unreadable))
+        matches!(self.status, Lookup::Unreadable) || matches!(self.replay, Lookup::Unreadable)
     }
 }
 
@@ -31,7 +33,7 @@ impl Archive {
     pub async fn add_match(
         &self,
         status: MatchStatus,
-        replay: Option<Blob>,
+        replay: Option<Source>,
         attachments: Attachments,
     ) -> Result<()> {
         self.store.ensure_is_confirmed()?;
@@ -45,13 +47,13 @@ impl Archive {
         };
         if !attachments.is_empty() {
             best.status_file
-                .get_or_insert_with(|| enclose(&attachments, &status_json(&best.status)));
+                .get_or_insert_with(|| enclose(&attachments, &status_json(&best.status)).into());
         }
         self.ingest(best).await
     }
 
     /// A stored cut-off that is at least as long as the one that is `offered`, or else that one.
-    async fn longest(&self, offered: Ended<Blob>) -> Result<Ended<Blob>> {
+    async fn longest(&self, offered: Ended<Source>) -> Result<Ended<Source>> {
         let (id, listed) = (offered.status.id, self.store.cut_offs(offered.status.id).await?);
         let each = listed.iter().filter_map(|name| Some(Name::of_cut_off(id, name.turns_kept()?)));
         let longest = each.filter(|both| both.iter().all(|name| listed.contains(name))).max();
@@ -85,64 +87,39 @@ impl Archive {
         self.ingest(reconcile(stored, None).await?).await.map(|()| true)
     }
 
-    /// It may use the disk's reserve, since archiving frees more.
-    async fn look_at(&self, names: [Name; 2]) -> Result<Stored> {
-        let [replay, status] = names.map(|name| self.store.peek(name, 0));
-        let (replay, status) = tokio::try_join!(replay, status)?;
+    async fn look_at(&self, [replay, status]: [Name; 2]) -> Result<Stored> {
+        let (replay, status) =
+            tokio::try_join!(self.store.peek_at_replay(replay), self.store.peek(status, 0))?;
         Ok(Stored { status, replay })
     }
 }
 
-/// The match to archive: all that is stored, and whatever of `offered` agrees with it.
-async fn reconcile(stored: Stored, offered: Option<Ended<Blob>>) -> Result<Ended<Blob>> {
+/// The match to archive: all that is stored, and whatever of `offered` agrees with it. A stored replay is not sent again.
+async fn reconcile(stored: Stored, offered: Option<Ended<Source>>) -> Result<Ended<Source>> {
     Ok(match (stored.status.found(), stored.replay.found(), offered) {
         (Some(file), replay, offered) => {
             let status: MatchStatus = read_json(file.clone()).await?;
             let agreeing = offered.filter(|offered| offered.status.room == status.room);
-            let replay = replay.or(agreeing.and_then(|offered| offered.replay));
-            Ended { status, status_file: Some(file), replay }
+            let replay = agreeing.filter(|_| replay.is_none()).and_then(|offered| offered.replay);
+            Ended { status, status_file: Some(file.into()), replay }
         }
-        (None, Some(replay), offered) => {
-            let outline = Outline::of(replay.clone()).await?;
+        (None, Some(outline), offered) => {
+            let outline = outline.context("its replay is of a newer version")?;
             let status = match offered {
                 Some(offered) if outline.describes(&offered).await? => {
                     MatchStatus { turns_lost: false, ..offered.status }
                 }
                 _ => outline.into_status(),
             };
-            Ended { status, status_file: None, replay: Some(replay) }
+            Ended { status, status_file: None, replay: None }
         }
         (None, None, Some(offered)) => offered,
         (None, None, None) => bail!("there is nothing to archive"),
     })
 }
 
-/// What tells one version of a match from another, however its replay was packed.
-#[derive(PartialEq)]
-struct Outline {
-    header: Header,
-    turns: TurnNumber,
-    /// It holds the hash of all the turns before it.
-    last_turn: Vec<u8>,
-}
-
 impl Outline {
-    async fn of(replay: Blob) -> Result<Outline> {
-        let read = move || {
-            let body = stream::unpack(replay.reader(), replay.size())?;
-            let mut turns = stream::Turns::new(body, BODY_BYTES_MAX)?;
-            let mut outline =
-                Outline { header: turns.header().clone(), turns: 0, last_turn: vec![] };
-            while let Some(turn) = turns.next_turn()? {
-                outline.turns += 1;
-                turn.bytes().clone_into(&mut outline.last_turn);
-            }
-            anyhow::Ok(outline)
-        };
-        blocking(move || Ok(read())).await?
-    }
-
-    async fn describes(&self, ended: &Ended<Blob>) -> Result<bool> {
+    async fn describes(&self, ended: &Ended<Source>) -> Result<bool> {
         Ok(match ended.replay.clone() {
             Some(replay) => Outline::of(replay).await? == *self,
             None => ended.status.room.turns == self.turns,

@@ -13,8 +13,9 @@ pub(crate) use check_ins::{CheckIn, Run};
 pub(crate) use horizon::Horizon;
 pub(crate) use marks::{Anchor, Standing};
 
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, Uploads, unless_missing};
 use crate::layout::{self, Partition};
+use crate::outline::Outline;
 use crate::{Blob, Checksum, Lookup, Name, Result, checksum, streaming};
 use anyhow::ensure;
 use bytes::Bytes;
@@ -25,6 +26,7 @@ use ironfield_server_net::{Faults, Keys, Traffic};
 use object_store::{ObjectStore, ObjectStoreExt};
 use std::path::PathBuf;
 use std::sync::Mutex;
+use tokio_util::io::{StreamReader, SyncIoBridge};
 
 pub struct Location<'a> {
     /// The store's URL, such as `s3://bucket/prefix`. S3 takes the usual `AWS_*` variables.
@@ -56,8 +58,9 @@ impl Store {
     pub fn open(location: Location, faults: Faults) -> Result<Store> {
         let Location { archive, keys, cell, host, scratch } = location;
         let probe = format!("{}/{}", layout::tokens_path(cell), crate::random());
+        let uploads = Uploads::new(layout::UPLOADS.into(), format!("{cell}-{host}"));
         Ok(Store {
-            bucket: Bucket::at(archive, keys, probe.into())?,
+            bucket: Bucket::at(archive, keys, probe.into(), uploads)?,
             place: archive.trim_end_matches('/').into(),
             proof: Default::default(),
             record_access: Mutex::default(),
@@ -104,11 +107,27 @@ impl Store {
         let chunks = found.into_stream().err_into::<anyhow::Error>();
         let blob = streaming::spool(chunks, &self.scratch, keep_free).await?;
         let Some(checksum) = checksum::verify(name, &blob).await else {
-            tracing::error!(%path, "an object in the archive is damaged");
-            metrics::counter!("ironfield_archive_objects_damaged_total").increment(1);
+            report_damage(&path);
             return Ok(Lookup::Unreadable);
         };
         Ok(Lookup::Found((blob, checksum)))
+    }
+
+    /// Like [`peek`](Self::peek) for a replay of any size, with no temporary file. It returns the replay's outline.
+    pub(crate) async fn peek_at_replay(&self, name: Name) -> Result<Lookup<Option<Outline>>> {
+        let path = layout::path(self.cell, name);
+        let Some(found) = unless_missing(self.bucket()?.objects.get(&path[..].into()).await)?
+        else {
+            return Ok(Lookup::Absent);
+        };
+        let (len, chunks) = (found.meta.size, found.into_stream().map_err(std::io::Error::from));
+        let waiter = streaming::Waiter::default();
+        let file = waiter.guard(SyncIoBridge::new(StreamReader::new(chunks)));
+        let outline = crate::blocking(move || Outline::of_stored(name, file, len)).await?;
+        if let Lookup::Unreadable = outline {
+            report_damage(&path);
+        }
+        Ok(outline)
     }
 
     /// Reads a small file, with no check of its contents or of the store.
@@ -185,9 +204,7 @@ impl Store {
     }
 }
 
-fn unless_missing<T>(answer: object_store::Result<T>) -> Result<Option<T>> {
-    match answer {
-        Err(object_store::Error::NotFound { .. }) => Ok(None),
-        other => Ok(Some(other?)),
-    }
+fn report_damage(path: &str) {
+    tracing::error!(%path, "an object in the archive is damaged");
+    metrics::counter!("ironfield_archive_objects_damaged_total").increment(1);
 }

@@ -289,14 +289,18 @@ fn print(cluster: &Cluster) {
         );
     }
     let has_zones = has_zones(cluster);
+    if !cluster.notices.is_empty() {
+        println!("\n{}", cluster.notices.join("\n"));
+    }
+    let verdict = if cluster.notices.is_empty() { "All is well" } else { "Play goes on" };
     match problems.is_empty() {
         true if has_zones => {
-            println!("\nAll is well. It is safe to take one host away, or one whole zone.")
+            println!("\n{verdict}. It is safe to take one host away, or one whole zone.")
         }
         true if nodes.iter().any(|node| !node.info.zone.is_empty()) => println!(
-            "\nAll is well. It is safe to take one host away, but not a zone: that needs hosts in three."
+            "\n{verdict}. It is safe to take one host away, but not a zone: that needs hosts in three."
         ),
-        true => println!("\nAll is well. It is safe to take one host away."),
+        true => println!("\n{verdict}. It is safe to take one host away."),
         false => println!(
             "\n{}\n{REMEDIES}\nDo not take another host away yet.",
             named(problems, &cluster.problem_names).join("\n")

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use ironfield_core_host::{Done, Evidence, EvidenceTask, InArchive, SnapshotTask, StoredRecord};
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::{FoundingId, GroupId, MatchId};
-use ironfield_server_storage::Blob;
+use ironfield_server_storage::Source;
 use std::sync::Arc;
 
 pub(crate) type Archiver = Arc<dyn Fn(ArchiveJob) + Send + Sync>;
@@ -15,9 +15,9 @@ pub enum ArchiveJob {
     /// Store a match that has ended or been cut off. The same match may come more than once.
     Store {
         status: Box<MatchStatus>,
-        /// The finished replay file, checked to be whole. There is none if some of the match's
+        /// The replay file, checked to be whole. There is none if some of the match's
         /// turns are lost and an operator has accepted that.
-        replay: Option<Blob>,
+        replay: Option<Source>,
         receipt: Receipt,
     },
     Ask(Question),

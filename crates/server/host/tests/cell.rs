@@ -9,7 +9,7 @@ use ironfield_server_host::{ArchiveJob, Config, Handle, Tuning};
 use ironfield_server_membership::gossip::{Gossip, GossipReply, LocalNode};
 use ironfield_server_membership::{Load, Membership, Status};
 use ironfield_server_net::{Faults, clock};
-use ironfield_server_storage::Blob;
+use ironfield_server_storage::{Blob, Source};
 use std::iter::repeat_n;
 use std::path::Path;
 use std::sync::{Arc, Barrier, mpsc};
@@ -152,7 +152,8 @@ fn an_ended_match_is_offered_to_the_archive_until_it_is_stored() {
 
     let bytes = |blob: Blob| std::io::Read::bytes(std::io::BufReader::new(blob.reader()));
     let bytes = |blob| bytes(blob).collect::<Result<Vec<_>, _>>().unwrap();
-    let replay = bytes(replay.unwrap());
+    let Some(Source::Blob(replay)) = replay else { panic!("a short match is packed at once") };
+    let replay = bytes(replay);
     let archived = Replay::read(&replay, BODY_BYTES_MAX).unwrap();
     assert!(archived.is_complete() && archived.turn_count() == ended.room.turns);
     let recording = until(|| match one.call(Call::Recording(id)) {

@@ -15,6 +15,7 @@ mod disk;
 mod format_file;
 mod owner;
 pub mod segment;
+mod source;
 pub mod wal;
 
 pub use blob::{Blob, BlobReader, BlobWriter};
@@ -22,3 +23,4 @@ pub use data_dir::{DataDir, OpenError};
 pub use disk::{Disk, Switches, is_shortage};
 pub use format_file::check_format;
 pub use owner::check_owner;
+pub use source::Source;

@@ -88,13 +88,13 @@ impl Transport {
         self.requests.lock().expect("no holder panics")
     }
 
-    /// Sends a request, and again whenever it is stuck. That is safe, since each is conditional or idempotent.
+    /// Sends a request, and a write again whenever it is stuck. That is safe, since each is conditional or idempotent.
     async fn send(
         &self,
         client: &HttpClient,
         request: HttpRequest,
     ) -> Result<HttpResponse, HttpError> {
-        let mut earlier_tries = 0;
+        let mut earlier_tries = (!request.method().is_safe()).then_some(0);
         loop {
             let signed = self.signer.sign(request.clone()).await;
             let signed =
@@ -115,7 +115,7 @@ impl Transport {
                 return Err(HttpError::new(HttpErrorKind::Timeout, silence));
             }
             metrics::counter!("ironfield_archive_requests_resent_total").increment(1);
-            earlier_tries += 1;
+            earlier_tries = earlier_tries.map(|it| it + 1);
         }
     }
 }

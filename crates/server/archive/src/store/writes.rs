@@ -1,17 +1,28 @@
 //! Stores objects: once only, and only in the store that is the cell's.
 
 use super::{Standing, Store};
-use crate::{Blob, Lookup, Name, Result, checksum, layout, streaming};
+use crate::{Blob, Lookup, Name, Result, Source, checksum, layout, streaming};
 use anyhow::{Context, bail, ensure};
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+/// How often other hosts' abandoned uploads are looked for. A host aborts its own at once.
+const UPLOADS_SWEPT_EVERY: Duration = Duration::from_secs(6 * 3600);
+const SWEEP_RETRIED_AFTER: Duration = Duration::from_secs(30);
+const CONFIRMATION_CHECKED_EVERY: Duration = Duration::from_millis(250);
 
 impl Store {
     /// Stores the object durably, unless it is damaged. It fails rather than replace another version.
-    pub async fn put(&self, name: Name, blob: Blob) -> Result<()> {
+    pub async fn put(&self, name: Name, source: impl Into<Source>) -> Result<()> {
         let expected = self.proof.expected().clone();
         self.ensure_is_confirmed()?;
         let has_checked_in = expected.check_in.is_some() || expected.standing == Standing::Alone;
         ensure!(has_checked_in, "this host has yet to check in with the store");
-        self.create(name, blob).await?;
+        match source.into() {
+            Source::Blob(blob) => self.create(name, blob).await?,
+            // It is checked as it is made. If its name is taken, the next try will find what is there.
+            stream => self.bucket()?.create(&layout::path(self.cell, name).into(), stream).await?,
+        }
         self.proof.expected().has_written = true;
         // A match's replay and status are followed by a batch, and one check after that covers all three.
         if name.match_id().is_none() || name.is_companion() {
@@ -23,6 +34,25 @@ impl Store {
     /// Fails unless the store takes writes, and can be trusted to replace nothing.
     pub(crate) async fn ensure_writable(&self) -> Result<()> {
         self.bucket()?.ensure_writable().await
+    }
+
+    /// Aborts the uploads in parts that a crash or an outage has left unfinished. Never returns.
+    pub async fn keep_aborting_uploads(&self) {
+        loop {
+            while self.ensure_is_confirmed().is_err() {
+                sleep(CONFIRMATION_CHECKED_EVERY).await;
+            }
+            match async { self.bucket()?.abort_abandoned_uploads().await }.await {
+                Ok(()) => {
+                    _ = timeout(UPLOADS_SWEPT_EVERY, self.bucket.uploads.abandoned.notified()).await
+                }
+                Err(error) => {
+                    let error = crate::bucket::cause_of(&error);
+                    tracing::warn!(error, "cannot abort abandoned uploads; trying again soon");
+                    sleep(SWEEP_RETRIED_AFTER).await;
+                }
+            }
+        }
     }
 
     async fn create(&self, name: Name, blob: Blob) -> Result<()> {

@@ -44,6 +44,18 @@ tests:
           - exp_labels: { severity: ticket, instance: a }
             exp_annotations: { summary: "a cannot archive ended matches, or record its disk in the bucket" }
 
+  - name: one host's writes to the archive hang with no error, and another's wait for two minutes
+    interval: 1m
+    input_series:
+      - { series: 'ironfield_oldest_upload_wait_seconds{instance="a"}', values: 0+60x10 }
+      - { series: 'ironfield_oldest_upload_wait_seconds{instance="b"}', values: 0x4 60 120 0x4 }
+    alert_rule_test:
+      - alertname: IronfieldUploadsWaiting
+        eval_time: 6m30s
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: a }
+            exp_annotations: { summary: "a has waited over five minutes to archive a result, a save or evidence" }
+
   - name: stolen time also slows writes and has packets sent again
     interval: 10s
     input_series:

@@ -53,6 +53,7 @@ mod shares;
 mod short_lists;
 mod sick_disks;
 mod sizes;
+mod slow_stores;
 mod stolen_keys;
 mod store;
 mod timelines;

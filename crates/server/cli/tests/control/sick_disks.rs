@@ -45,13 +45,12 @@ fn a_leader_whose_segment_write_hangs_hands_its_matches_over() {
 }
 
 #[test]
-fn a_leader_whose_temporary_file_hangs_leaves_the_archiving_to_another() {
+fn a_leader_whose_read_of_a_replay_hangs_leaves_the_archiving_to_another() {
     let lab = cell("");
-    let (api, file) = (lab.api(1), recorded(2).write(Codec::Zstd));
+    let (api, file) = (lab.api(1), recorded(6).write(Codec::Zstd));
     let id = api.send("POST /v1/matches/from-replay", Some("k"), file).json::<Created>().status.id;
     let sick = api.status_once(id, |status| status.leader.is_some()).leader.unwrap().0;
-    // A file with no name is shown by its inode's number.
-    sicken(&lab, "read", &format!("data-{sick}/#"), HANGS);
+    sicken(&lab, "read", &format!("data-{sick}/segments"), HANGS);
     let api = lab.api(sick % 3 + 1);
     end(&api, id);
     follow(&api, &mut String::new(), result_of(id));

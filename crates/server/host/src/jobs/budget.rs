@@ -1,6 +1,7 @@
 //! Limits on what a class of jobs may use: a share of the processor, and a rate of bytes.
 
 use std::io;
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -18,11 +19,12 @@ pub struct Class {
     pub bytes_per_second: Option<u64>,
 }
 
-/// A rate limiter for the bytes of one class.
+/// A rate limiter for the bytes of one class. Clones share it.
+#[derive(Clone)]
 pub struct Budget {
     bytes_per_second: Option<u64>,
     /// The time at which the rate will have paid for all the bytes spent so far.
-    paid_at: Instant,
+    paid_at: Arc<Mutex<Instant>>,
 }
 
 impl Class {
@@ -39,7 +41,10 @@ impl Class {
             if let Err(error) = rustix::process::nice(self.nice) {
                 tracing::warn!(thread = self.name, %error, "cannot lower a thread's priority");
             }
-            work(Budget { bytes_per_second: self.bytes_per_second, paid_at: Instant::now() });
+            work(Budget {
+                bytes_per_second: self.bytes_per_second,
+                paid_at: Arc::new(Instant::now().into()),
+            });
         })
     }
 }
@@ -54,8 +59,9 @@ impl Budget {
         let Some(rate) = self.bytes_per_second else {
             return Duration::ZERO;
         };
-        self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(bytes as f64 / rate as f64);
-        self.paid_at.saturating_duration_since(now + BURST)
+        let mut paid_at = self.paid_at.lock().expect("no holder panics");
+        *paid_at = now.max(*paid_at) + Duration::from_secs_f64(bytes as f64 / rate as f64);
+        paid_at.saturating_duration_since(now + BURST)
     }
 }
 
@@ -66,7 +72,7 @@ mod tests {
     #[test]
     fn idleness_earns_one_burst_and_no_more() {
         let start = Instant::now();
-        let mut budget = Budget { bytes_per_second: Some(1000), paid_at: start };
+        let mut budget = Budget { bytes_per_second: Some(1000), paid_at: Arc::new(start.into()) };
         let later = start + Duration::from_secs(3600);
         assert_eq!(budget.charge(later, 250), Duration::ZERO);
         assert_eq!(budget.charge(later, 2000), Duration::from_secs(2));

@@ -87,7 +87,7 @@ pub struct Jobs {
     /// The same, for the reads of scans alone.
     pub scan_reads: Watch,
     archiver: Archiver,
-    /// The free space that a download must leave. Archiving may use it, since it frees more.
+    /// The free space that a download must leave.
     reserve_bytes: u64,
 }
 
@@ -215,7 +215,11 @@ impl Jobs {
         run(&self.downloads, move |reader| {
             let Caller { reply, _slot } = caller;
             if !reply.is_closed() {
-                reply.send(reader.replay(&recording, keep_free).ok_or(Refusal::Unavailable)).ok();
+                reply
+                    .send(
+                        reader.replay_to_download(recording, keep_free).ok_or(Refusal::Unavailable),
+                    )
+                    .ok();
             }
         });
     }
@@ -237,17 +241,14 @@ impl Jobs {
     }
 
     fn archive(&self, recording: Recording) {
-        let archiver = self.archiver.clone();
+        let (archiver, queue) = (self.archiver.clone(), self.archive.clone());
         run(&self.archive, move |reader| {
-            let receipt = Receipt::new(recording.status.id, reader.mailbox.clone());
-            if recording.status.turns_lost {
-                archiver(ArchiveJob::Store {
-                    status: recording.status.into(),
-                    replay: None,
-                    receipt,
-                });
-            } else if let replay @ Some(_) = reader.replay(&recording, 0) {
-                archiver(ArchiveJob::Store { status: recording.status.into(), replay, receipt });
+            let status = Box::new(recording.status.clone());
+            let receipt = Receipt::new(status.id, reader.mailbox.clone());
+            if status.turns_lost {
+                archiver(ArchiveJob::Store { status, replay: None, receipt });
+            } else if let replay @ Some(_) = reader.replay_to_archive(recording, queue) {
+                archiver(ArchiveJob::Store { status, replay, receipt });
             }
         });
     }

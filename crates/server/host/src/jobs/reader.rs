@@ -23,10 +23,11 @@ const RETRY_AFTER: Duration = Duration::from_millis(50);
 const READ_OVERHEAD: usize = 4096;
 
 /// The state of one reading thread, which each of its tasks is given.
+#[derive(Clone)]
 pub struct Reader {
     segments: Segments,
     pub budget: Budget,
-    /// A folder for replays that are too large to put together in memory.
+    /// A folder for downloads that are too large to put together in memory.
     pub scratch: PathBuf,
     pub mailbox: Mailbox,
     pub watch: Watch,

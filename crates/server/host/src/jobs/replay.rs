@@ -1,84 +1,171 @@
-//! Puts a match's replay file together from its segments, holding one block in memory at a time.
+//! Makes a match's replay file from its segments, holding one block in memory at a time.
+//!
+//! It reads the turns twice: first to check and measure them, since the packed file states their length, and then to
+//! pack them. Archiving writes nothing to the disk, because it is what frees a disk that is full.
 
+use super::Task;
 use super::reader::Reader;
 use super::watch::Watch;
 use crate::mailbox::Message;
 use crate::monitor::free_bytes;
-use ironfield_core_host::{Recording, SegmentId, SegmentNumber};
+use bytes::{Buf, Bytes};
+use crossbeam_channel::Sender;
+use ironfield_core_host::{Recording, SegmentId};
+use ironfield_protocol::frame;
 use ironfield_protocol::replay::{Chain, Header, ReplayError, stream};
-use ironfield_protocol::{TurnNumber, frame};
-use ironfield_server_storage::{Blob, BlobWriter};
+use ironfield_server_storage::{Blob, BlobWriter, Source};
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
 
-#[derive(Debug, thiserror::Error)]
-enum Failure {
-    #[error("{0:?} cannot be read")]
-    Segment(SegmentNumber),
-    #[error("it has only {0} turns")]
-    Short(TurnNumber),
-    #[error(transparent)]
-    Broken(#[from] ReplayError),
-    #[error("its temporary file failed: {0}")]
-    Scratch(#[from] io::Error),
-}
+/// A match with more bytes of turns is packed while it is uploaded, and not beforehand.
+const PACKED_AT_ONCE_BYTES_MAX: u64 = 4 << 20;
+
+/// How much of such a file is made before the thread turns to its other work.
+const PIECE_BYTES: u64 = 256 << 10;
 
 impl Reader {
-    /// Builds the match's replay file. Returns `None` unless every turn is there, and the hash
-    /// chain holds from the seed to the last turn. Its temporary files leave `keep_free` bytes on the disk.
-    pub fn replay(&mut self, recording: &Recording, keep_free: u64) -> Option<Blob> {
-        let room = recording.status.id;
-        match self.body(recording, keep_free).and_then(|body| Ok(self.pack(&body, keep_free)?)) {
-            Ok(file) => return Some(file),
-            Err(Failure::Segment(number)) => {
-                self.mailbox.post(Message::Damaged(SegmentId { group: room.group(), number }));
+    /// The match's replay file, for the archive. It is `None` unless every turn is there, and the hash chain holds
+    /// from the seed to the last turn. A large one is made as it is read, on the thread of `queue`.
+    pub fn replay_to_archive(&self, recording: Recording, queue: Sender<Task>) -> Option<Source> {
+        self.with_plan(recording, |plan| {
+            if plan.body_len > PACKED_AT_ONCE_BYTES_MAX {
+                return Ok(Source::stream(move || {
+                    Ok(OnThread {
+                        file: Some(Box::new(plan.file()?)),
+                        piece: Bytes::new(),
+                        queue: queue.clone(),
+                    })
+                }));
             }
-            Err(error) => tracing::error!(%room, %error, "cannot make a replay"),
-        }
-        None
+            let mut file = Vec::new();
+            plan.file()?.read_to_end(&mut file)?;
+            Ok(Blob::Memory(file.into()).into())
+        })
     }
 
-    fn body(
-        &mut self,
-        Recording { status, segments, tail, .. }: &Recording,
-        keep_free: u64,
-    ) -> Result<Blob, Failure> {
-        let (mut body, mut chain) = (self.draft(keep_free), Chain::new(&status.spec));
+    /// The same for a download. A large one goes to a temporary file, which leaves `keep_free` bytes on the disk.
+    pub fn replay_to_download(&self, recording: Recording, keep_free: u64) -> Option<Blob> {
+        self.with_plan(recording, |plan| {
+            let (folder, watch) = (self.scratch.clone(), self.watch.clone());
+            let mut draft = Draft { writer: BlobWriter::new(&folder), folder, keep_free, watch };
+            io::copy(&mut plan.file()?, &mut draft)?;
+            self.watch.during(|| draft.writer.finish())
+        })
+    }
+
+    fn with_plan<T>(
+        &self,
+        recording: Recording,
+        make: impl FnOnce(Plan) -> io::Result<T>,
+    ) -> Option<T> {
+        let (room, recording) = (recording.status.id, Arc::new(recording));
+        let body_len = io::copy(&mut Body::new(self, &recording), &mut io::sink());
+        let made =
+            body_len.and_then(|body_len| make(Plan { reader: self.clone(), recording, body_len }));
+        made.inspect_err(|error| tracing::error!(%room, %error, "cannot make a replay")).ok()
+    }
+}
+
+/// A match whose turns have been checked and measured.
+struct Plan {
+    reader: Reader,
+    recording: Arc<Recording>,
+    body_len: u64,
+}
+
+impl Plan {
+    fn file(&self) -> io::Result<impl Read + Send + use<>> {
+        stream::packed_file(Body::new(&self.reader, &self.recording), self.body_len)
+    }
+}
+
+/// A replay's header and turns. Reading it fails unless they are whole.
+struct Body {
+    reader: Reader,
+    recording: Arc<Recording>,
+    chain: Chain,
+    /// How many segments have been read. The turns in memory count as one more.
+    blocks_read: usize,
+    unread: Bytes,
+}
+
+impl Body {
+    fn new(reader: &Reader, recording: &Arc<Recording>) -> Body {
+        let status = &recording.status;
         let (label, spec, mut header) = (status.label.clone(), status.spec.clone(), Vec::new());
         frame::put(&mut header, &Header { match_id: status.id, label, spec });
-        body.write_all(&header)?;
-        let mut append = |turns: &[u8]| -> Result<(), Failure> {
-            // A match that was cut off may have turns beyond those that are kept.
-            let mut rest = turns;
-            while chain.turn_count() < status.room.turns
-                && let Some(turn) = frame::take(&mut rest, usize::MAX).map_err(ReplayError::from)?
-            {
-                chain.push(turn)?;
-            }
-            Ok(body.write_all(&turns[..turns.len() - rest.len()])?)
-        };
-        for &number in segments {
-            if let Some(block) = self.block(status.id, number).map_err(Failure::Segment)? {
-                append(&block.turns)?;
-            }
-        }
-        append(tail)?;
-        self.budget.spend(tail.len());
-        if chain.turn_count() != status.room.turns {
-            return Err(Failure::Short(chain.turn_count()));
-        }
-        Ok(body.finish()?)
+        let (chain, unread) = (Chain::new(&status.spec), header.into());
+        Body { reader: reader.clone(), recording: recording.clone(), chain, blocks_read: 0, unread }
     }
 
-    fn pack(&self, body: &Blob, keep_free: u64) -> io::Result<Blob> {
-        let (mut file, watched) = (self.draft(keep_free), Watched(body.reader(), &self.watch));
-        io::copy(&mut stream::packed_file(watched, body.size())?, &mut file)?;
-        file.finish()
+    fn next_block(&mut self) -> io::Result<Bytes> {
+        let Recording { status, segments, tail } = &*self.recording;
+        self.blocks_read += 1;
+        match segments.get(self.blocks_read - 1) {
+            Some(&number) => match self.reader.block(status.id, number) {
+                Ok(block) => Ok(block.map(|it| it.turns).unwrap_or_default()),
+                Err(number) => {
+                    let id = SegmentId { group: status.id.group(), number };
+                    self.reader.mailbox.post(Message::Damaged(id));
+                    Err(io::Error::other(format!("{number:?} cannot be read")))
+                }
+            },
+            None if self.blocks_read == segments.len() + 1 => {
+                self.reader.budget.spend(tail.len());
+                Ok(tail.clone())
+            }
+            None => Err(io::Error::other(format!("it has only {} turns", self.chain.turn_count()))),
+        }
     }
 
-    fn draft(&self, keep_free: u64) -> Draft {
-        let (folder, watch) = (self.scratch.clone(), self.watch.clone());
-        Draft { writer: BlobWriter::new(&folder), folder, keep_free, watch }
+    fn is_whole(&self) -> bool {
+        self.chain.turn_count() == self.recording.status.room.turns
+    }
+
+    /// Checks a block's turns, and returns those that belong. A match that was cut off may have more than are kept.
+    fn check(&mut self, turns: Bytes) -> Result<Bytes, ReplayError> {
+        let mut rest = &turns[..];
+        while !self.is_whole()
+            && let Some(turn) = frame::take(&mut rest, usize::MAX)?
+        {
+            self.chain.push(turn)?;
+        }
+        Ok(turns.slice(..turns.len() - rest.len()))
+    }
+}
+
+impl Read for Body {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.unread.is_empty() && !self.is_whole() {
+            let turns = self.next_block()?;
+            self.unread = self.check(turns).map_err(io::Error::other)?;
+        }
+        (&mut self.unread).reader().read(buffer)
+    }
+}
+
+/// A file that is made on the thread of `queue`, at that thread's priority, while its reader waits.
+struct OnThread {
+    file: Option<Box<dyn Read + Send>>,
+    piece: Bytes,
+    queue: Sender<Task>,
+}
+
+impl Read for OnThread {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.piece.is_empty() {
+            let mut file =
+                self.file.take().ok_or_else(|| io::Error::other("it has failed before"))?;
+            let (sender, made) = crossbeam_channel::bounded(1);
+            super::run(&self.queue, move |_| {
+                let mut piece = Vec::new();
+                let read = (&mut file).take(PIECE_BYTES).read_to_end(&mut piece);
+                sender.send(read.map(|_| (Some(file), piece.into()))).ok();
+            });
+            (self.file, self.piece) = made.recv().map_err(io::Error::other)??;
+        }
+        (&mut self.piece).reader().read(buffer)
     }
 }
 
@@ -88,12 +175,6 @@ struct Draft {
     folder: PathBuf,
     keep_free: u64,
     watch: Watch,
-}
-
-impl Draft {
-    fn finish(self) -> io::Result<Blob> {
-        self.watch.during(|| self.writer.finish())
-    }
 }
 
 impl Write for Draft {
@@ -109,13 +190,5 @@ impl Write for Draft {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
-    }
-}
-
-struct Watched<'a, R>(R, &'a Watch);
-
-impl<R: Read> Read for Watched<'_, R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.1.during(|| self.0.read(buffer))
     }
 }

@@ -6,6 +6,7 @@
 //! problem like any other, so a host that is silent, or has not yet looked at its own disk, is
 //! never taken to be well. `journal/health.md` has the reasoning.
 
+mod archiving;
 mod cells;
 mod damage;
 mod groups;
@@ -67,6 +68,8 @@ const CHECKS: &[fn(&Evidence) -> Vec<Problem>] = &[
     zones::any_zone_can_go,
     storage::segments_are_sound,
     storage::archive_has_its_copies,
+    archiving::no_result_is_overdue,
+    archiving::ended_matches_leave_room,
 ];
 
 /// One report for each member of the cell, all gathered for the same request.
@@ -144,6 +147,7 @@ impl Rpc for CheckHealth {
             problem_names,
             play: Some(play::of(&evidence, node.busy_ratio())),
             untraced_loss,
+            notices: archiving::notices(&evidence),
             key_digests: node.keys.summary().digests,
             nodes: evidence.reports.into_iter().map(|report| report.status).collect(),
         })

@@ -22,7 +22,8 @@ problem_names! {
     TurnsLost, SealedUnarchived, GroupsWaiting, NoGroups, GroupsLeaderless,
     GroupsStuck, GroupsDegraded, ReplicasTogether, Elections, TwoMachines,
     NoRoomForSeats, NoRoomForReplicas, SegmentsUnverified, SegmentsMissing, ArchiveUnsafe,
-    GroupsUntraced, RecordUnread, RecordOverdue, CellsUnconfirmed,
+    GroupsUntraced, RecordUnread, RecordOverdue, CellsUnconfirmed, ResultsOverdue,
+    FullOfResults,
 }
 
 impl ProblemName {

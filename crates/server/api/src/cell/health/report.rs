@@ -1,5 +1,6 @@
 //! What one node says of itself when it is asked.
 
+use super::archiving::Archiving;
 use crate::rpc::Rpc;
 use crate::{Node, Result, cell::telemetry};
 use ironfield_core_host::{Call, Overview, Reply};
@@ -42,6 +43,8 @@ pub struct NodeReport {
     pub unanswering_apis: Vec<NodeId>,
     /// Whether its data directory is known to have evidence of a divergence, which the archive may lack.
     pub has_unarchived_evidence: bool,
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub archiving: Archiving,
 }
 
 impl NodeReport {
@@ -126,6 +129,7 @@ impl Rpc for GetReport {
             is_leaving: node.is_leaving(),
             load: node.own_load(),
             archive_problem,
+            archiving: Archiving::of(node),
             has_unarchived_evidence: has_evidence == Some(true),
             unix_s: Some(now),
             keys: node.keys.summary(),

@@ -78,6 +78,7 @@ fn sound_cell() -> Evidence {
             is_leaving: false,
             load: Load::default(),
             archive_problem: None,
+            archiving: Default::default(),
             has_unarchived_evidence: false,
             clashes: Vec::new(),
             unlisted: None,
@@ -105,6 +106,32 @@ fn assert_reported(words: &str, change: impl FnOnce(&mut Evidence)) {
 #[test]
 fn a_sound_cell_has_no_problems() {
     assert_eq!(sound_cell().problems(), []);
+}
+
+#[test]
+fn an_outage_of_the_archive_is_only_a_notice_until_results_are_overdue_or_fill_the_hosts() {
+    fn wait(cell: &mut Evidence, seconds: u64) {
+        let it = &mut cell.reports[1].archiving;
+        (it.results_waiting, it.oldest_result_wait_s, it.oldest_write_wait_s) =
+            (5, seconds, seconds);
+        it.outage = Some("connection refused".into());
+    }
+    let mut cell = sound_cell();
+    assert_eq!(archiving::notices(&cell), [""; 0]);
+    wait(&mut cell, 599);
+    assert_eq!(cell.problems(), []);
+    let notices = archiving::notices(&cell).concat();
+    assert!(notices.contains("connection refused") && notices.contains("Host 2 has waited 599 s"));
+
+    assert_reported("has waited 10 minutes", |cell| wait(cell, 600));
+    assert_reported("New matches are refused", |cell| {
+        wait(cell, 10);
+        cell.reports[0].archiving.is_cell_full = true;
+    });
+    assert_reported("New matches are refused", |cell| {
+        wait(cell, 10);
+        (cell.reports[2].status.rooms_held, cell.reports[2].load.limits.rooms) = (5, 5);
+    });
 }
 
 #[test]

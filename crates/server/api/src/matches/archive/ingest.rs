@@ -6,15 +6,21 @@ use crate::{Host, Node, Result};
 use anyhow::Context;
 use bytes::Bytes;
 use ironfield_core_host::{Call, InArchive, Listing, Reply, SnapshotTask, StoredRecord};
-use ironfield_server_archive::{Name, SnapshotFile};
+use ironfield_server_archive::{Name, SnapshotFile, cause_of};
 use ironfield_server_host::ArchiveJob;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc};
 
-const JOBS_AT_ONCE: usize = 16;
-/// More are taken from the queue than that, so that evidence does not wait in it behind a silent archive.
-const JOBS_TAKEN_MAX: usize = 4096;
+/// The core limits its writes of results and snapshots. It begins each piece of evidence at once, so that it is set
+/// aside on disk, and each read that a joiner waits for. Those wait for slots here.
+struct Slots {
+    evidence: Semaphore,
+    reads: Semaphore,
+}
+
+const EVIDENCE_WRITES_MAX: usize = 4;
+const SNAPSHOT_READS_MAX: usize = 16;
 
 const SCAN_GAP: Duration = Duration::from_secs(1);
 
@@ -31,23 +37,16 @@ impl Node {
     }
 
     pub(crate) async fn keep_archiving(self: Arc<Node>, mut jobs: mpsc::Receiver<ArchiveJob>) {
-        let [taken, slots] = [JOBS_TAKEN_MAX, JOBS_AT_ONCE].map(Semaphore::new).map(Arc::new);
-        while let (Ok(place), Some(job)) = (taken.clone().acquire_owned().await, jobs.recv().await)
-        {
+        let [evidence, reads] = [EVIDENCE_WRITES_MAX, SNAPSHOT_READS_MAX].map(Semaphore::new);
+        let slots = Arc::new(Slots { evidence, reads });
+        while let Some(job) = jobs.recv().await {
             let slots = slots.clone();
-            self.spawn(async move |node| {
-                node.archive(job, &slots).await;
-                drop(place);
-            });
+            self.spawn(async move |node| node.archive(job, &slots).await);
         }
     }
 
-    async fn archive(&self, job: ArchiveJob, slots: &Semaphore) {
+    async fn archive(&self, job: ArchiveJob, slots: &Slots) {
         let Some(Host { archive, .. }) = &self.host else { return };
-        let _slot = match job {
-            ArchiveJob::Evidence(_) | ArchiveJob::Witness(_) | ArchiveJob::Ask(_) => None,
-            _ => slots.acquire().await.ok(),
-        };
         match job {
             ArchiveJob::Store { status, replay, receipt } => {
                 let id = status.id;
@@ -59,24 +58,25 @@ impl Node {
                     Ok(()) => receipt.stored(),
                     Err(error) => {
                         metrics::counter!("ironfield_archive_failures_total").increment(1);
-                        tracing::warn!(%id, %error, "cannot archive a match; its replicas keep it");
+                        tracing::warn!(%id, error = cause_of(&error), "cannot archive a match; its replicas keep it");
                     }
                 }
             }
             ArchiveJob::Snapshot(mut job) => {
-                match self.store_or_read(job.task, job.to_store.clone()).await {
+                match self.store_or_read(job.task, job.to_store.clone(), slots).await {
                     Ok(packed) => job.outcome = Some(packed),
                     Err(error) => {
                         let (id, turn) = (job.task.room, job.task.header.claim.turn);
-                        tracing::warn!(%id, turn, %error, "the archive cannot take or give a snapshot");
+                        tracing::warn!(%id, turn, error = cause_of(&error), "the archive cannot take or give a snapshot");
                     }
                 }
             }
-            ArchiveJob::Evidence(mut job) => match self.store_evidence(&job, slots).await {
+            ArchiveJob::Evidence(mut job) => match self.store_evidence(&job, &slots.evidence).await
+            {
                 Ok(()) => job.is_stored = true,
                 Err(error) => {
                     let id = job.task.room;
-                    tracing::warn!(%id, %error, "the archive cannot take a divergence's evidence");
+                    tracing::warn!(%id, error = cause_of(&error), "the archive cannot take a divergence's evidence");
                 }
             },
             ArchiveJob::Witness(mut job) => {
@@ -97,7 +97,7 @@ impl Node {
                     Ok(true) => question.answer = InArchive::Yes,
                     Ok(false) => question.answer = InArchive::No,
                     Err(error) => {
-                        tracing::warn!(%id, %error, "cannot look for a match in the archive")
+                        tracing::warn!(%id, error = cause_of(&error), "cannot look for a match in the archive")
                     }
                 }
             }
@@ -109,12 +109,14 @@ impl Node {
         &self,
         task: SnapshotTask,
         to_store: Option<Bytes>,
+        slots: &Slots,
     ) -> anyhow::Result<Bytes> {
         let (archive, SnapshotTask { room: id, header, .. }) = (&self.host()?.archive, task);
         if let Some(packed) = to_store {
             archive.add_snapshot(SnapshotFile { id, header, packed: packed.clone() }).await?;
             return Ok(packed);
         }
+        let _slot = slots.reads.acquire().await?;
         let name = Name::of_snapshot(id, header.claim.turn);
         let file = archive.find(self, name).await?.found().context("it is missing or damaged")?;
         Ok(SnapshotFile::read(name, file).await?.packed)

@@ -1,0 +1,93 @@
+//! What `health` says while the archive takes no writes.
+//!
+//! An outage harms no match and makes no host harder to spare, so at first it is only a notice. It becomes a problem
+//! once results are overdue, or the ended matches leave no room for new ones.
+
+use super::{Evidence, NodeReport, Problem, ProblemName};
+use crate::Node;
+use ironfield_protocol::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// A write takes well under a second, so one that has waited this long is worth a notice.
+const NOTICED_AFTER_S: u64 = 10;
+const RESULTS_OVERDUE_AFTER_S: u64 = 600;
+
+/// A new match needs this many hosts with room, if the cell has them.
+const REPLICAS: usize = 3;
+
+/// How one host's writes to the archive are going.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Archiving {
+    /// Why its last check of the store failed, if it did.
+    pub outage: Option<String>,
+    pub results_waiting: u64,
+    pub oldest_result_wait_s: u64,
+    /// The same among results, snapshots and evidence.
+    pub oldest_write_wait_s: u64,
+    /// Whether it would refuse a new match because the cell holds too many.
+    pub is_cell_full: bool,
+}
+
+impl Archiving {
+    pub fn of(node: &Node) -> Archiving {
+        let Some(host) = &node.host else { return Archiving::default() };
+        let stats = host.core.stats();
+        Archiving {
+            outage: host.archive.outage(),
+            results_waiting: stats.rooms_unarchived,
+            oldest_result_wait_s: stats.oldest_result_wait_seconds,
+            oldest_write_wait_s: stats.oldest_upload_wait_seconds,
+            is_cell_full: !node.admits_all
+                && node.cell_load().is_some_and(|it| it.matches_free == Some(0)),
+        }
+    }
+}
+
+fn by_host(evidence: &Evidence) -> impl Iterator<Item = (NodeId, &Archiving)> {
+    evidence.reports.iter().map(|it| (it.status.info.id, &it.archiving))
+}
+
+pub fn notices(evidence: &Evidence) -> Vec<String> {
+    let notice = |(id, it): (NodeId, &Archiving)| {
+        let Archiving { results_waiting: results, oldest_write_wait_s: wait_s, .. } = *it;
+        let backlog = (wait_s >= NOTICED_AFTER_S).then(|| {
+            format!("Host {id} has waited {wait_s} s to write to the archive. Ended matches that wait there: {results}.")
+        });
+        let outage = it
+            .outage
+            .as_ref()
+            .map(|cause| format!("Host {id} cannot use the archive at present: {cause}"));
+        outage.into_iter().chain(backlog)
+    };
+    by_host(evidence).flat_map(notice).collect()
+}
+
+pub fn no_result_is_overdue(evidence: &Evidence) -> Vec<Problem> {
+    let overdue =
+        by_host(evidence).filter(|(_, it)| it.oldest_result_wait_s >= RESULTS_OVERDUE_AFTER_S);
+    let problem = |(id, it): (NodeId, &Archiving)| {
+        ProblemName::ResultsOverdue.says(format!(
+            "A result at host {id} has waited {} minutes for the archive. Ended matches that wait there: {}.",
+            it.oldest_result_wait_s / 60,
+            it.results_waiting
+        ))
+    };
+    overdue.map(problem).collect()
+}
+
+pub fn ended_matches_leave_room(evidence: &Evidence) -> Vec<Problem> {
+    let hosts =
+        Vec::from_iter(evidence.reports.iter().filter(|it| it.status.info.peer_address.is_some()));
+    let is_full = |it: &&&NodeReport| (1..=it.status.rooms_held).contains(&it.load.limits.rooms);
+    let with_room = hosts.len() - hosts.iter().filter(is_full).count();
+    let is_refusing =
+        with_room < REPLICAS.min(hosts.len()) || by_host(evidence).any(|(_, it)| it.is_cell_full);
+    let late = by_host(evidence).filter(|(_, it)| it.oldest_result_wait_s >= NOTICED_AFTER_S);
+    let waiting: u64 = late.map(|(_, it)| it.results_waiting).sum();
+    Vec::from_iter((is_refusing && waiting > 0).then(|| {
+        ProblemName::FullOfResults.says(format!(
+            "New matches are refused, because ended ones fill the hosts while they wait for the archive: {waiting}. \
+             Repair the archive, or raise `rooms_max`."
+        ))
+    }))
+}
