@@ -15,6 +15,7 @@ use client::{Client, Clients};
 use ironfield_server_net::Keys;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use std::sync::atomic::AtomicBool;
 use tokio::sync::OnceCell;
 
 /// The most characters of an error that are passed on.
@@ -29,13 +30,15 @@ pub struct Bucket {
     /// The object on which the condition is tried out.
     probe: Path,
     honours_condition: OnceCell<()>,
+    loses_races: AtomicBool,
 }
 
 impl Bucket {
     /// Opens `s3://bucket/prefix` with the usual `AWS_*` variables, or `ironfield://host:port/prefix` with the keys.
     pub fn at(url: &str, keys: Option<&Keys>, probe: Path, uploads: Uploads) -> Result<Bucket> {
         let Clients { objects, parts, endpoint } = client::clients(url, keys)?;
-        Ok(Bucket { objects, endpoint, parts, uploads, probe, honours_condition: OnceCell::new() })
+        let (honours_condition, loses_races) = Default::default();
+        Ok(Bucket { objects, endpoint, parts, uploads, probe, honours_condition, loses_races })
     }
 
     /// Stores a new object, and fails if its name is taken.

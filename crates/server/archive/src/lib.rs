@@ -125,6 +125,7 @@ impl Archive {
             .or_else(|| self.gap_problem())
             .or_else(|| self.index_problem())
             .or_else(|| self.store.witness_problem())
+            .or_else(|| self.store.race_problem())
     }
 
     /// Why this host cannot use the store at present, if it cannot.

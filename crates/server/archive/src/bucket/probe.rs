@@ -3,20 +3,44 @@
 use super::Bucket;
 use crate::Result;
 use anyhow::{Context, bail};
+use futures_util::future::join_all;
 use object_store::Error::{AlreadyExists, NotModified, Precondition};
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use std::sync::atomic::Ordering;
+
+/// How many pairs of writes race. A bucket that checks a name and then writes it, with no lock, loses only some races.
+const RACES: usize = 24;
 
 impl Bucket {
     /// Fails until the bucket has been seen to take a write, and to refuse a second under the same name.
     pub async fn ensure_writable(&self) -> Result<()> {
         let probe = async || {
-            let verdict = self.write_probe_twice().await;
+            let (verdict, has_two_winners) =
+                tokio::join!(self.write_probe_twice(), self.has_lost_a_race());
+            // One that ignores the condition altogether loses every race, and may be mended while this host runs.
+            self.loses_races.fetch_or(has_two_winners && verdict.is_ok(), Ordering::Relaxed);
             self.objects.delete(&self.probe).await.ok();
             verdict
         };
         self.honours_condition.get_or_try_init(probe).await.copied()
+    }
+
+    /// Whether it has taken both of two writes of one name that were sent together. That is for the rest of this run,
+    /// since another try could pass by chance.
+    pub fn loses_races(&self) -> bool {
+        self.loses_races.load(Ordering::Relaxed)
+    }
+
+    async fn has_lost_a_race(&self) -> bool {
+        let race = async |_| {
+            let path = format!("{}-race-{}", self.probe, crate::random()).into();
+            let (first, second) = tokio::join!(self.put_probe(&path), self.put_probe(&path));
+            self.objects.delete(&path).await.ok();
+            first.is_ok() && second.is_ok()
+        };
+        join_all((0..RACES).map(race)).await.contains(&true)
     }
 
     async fn write_probe_twice(&self) -> Result<()> {

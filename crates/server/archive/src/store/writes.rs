@@ -36,6 +36,13 @@ impl Store {
         self.bucket()?.ensure_writable().await
     }
 
+    /// Archiving goes on in such a store, since two hosts seldom write one object at the same moment.
+    pub(crate) fn race_problem(&self) -> Option<String> {
+        let problem = "has seen its store accept both of two writes of one name with `If-None-Match`, so a result \
+                       could be replaced. Move the archive to a store that refuses one of them";
+        self.bucket.loses_races().then(|| problem.into())
+    }
+
     /// Aborts the uploads in parts that a crash or an outage has left unfinished. Never returns.
     pub async fn keep_aborting_uploads(&self) {
         loop {

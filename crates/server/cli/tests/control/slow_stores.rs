@@ -258,6 +258,26 @@ fn a_store_that_takes_one_write_of_a_key_in_a_second_is_usable() {
     follow(&lab.api(2), &mut String::new(), result_of(archive_a_match(&lab, "throttled")));
 }
 
+/// Like a store that checks a name and only then writes it, this one takes every write that comes meanwhile.
+#[test]
+fn health_fails_on_a_store_that_loses_a_race_of_two_writes_and_archiving_goes_on() {
+    let (mut lab, being_written) = (Lab::new(false), Mutex::new(BTreeSet::new()));
+    let _proxy = Proxy::start(&mut lab, move |request| {
+        if request.is("PUT", &["/tokens/"]) && request.header("if-none-match").is_some() {
+            if !being_written.lock().unwrap().insert(request.key()) {
+                return Fate::Answered(200);
+            }
+            std::thread::sleep(Duration::from_millis(500));
+            being_written.lock().unwrap().remove(&request.key());
+        }
+        Fate::Passed
+    });
+    let lab = lab.with_unwell_hosts([&flags(""); 3]);
+    follow(&lab.api(2), &mut String::new(), result_of(archive_a_match(&lab, "stored")));
+    lab.await_problem(1, "accept both of two writes");
+    assert_eq!(lab.run(1, "admin health").status.code(), Some(1));
+}
+
 #[test]
 fn a_host_with_a_wrong_clock_signs_with_its_cells() {
     let (mut lab, _proxy) = cell_behind(|request| {
