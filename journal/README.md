@@ -61,6 +61,7 @@ before the first release.
 | [repair](repair.md) | Damaged logs are reassembled from the pieces on all disks. |
 | [formats](formats.md) | One format number versions all that servers store and send. |
 | [format-floor](format-floor.md) | A build reads every format, and runs only format 3 and later. |
+| [uploader](uploader.md) | A slow or dead store takes a fixed share of a host's memory, and holds up no match. |
 | [archive](archive.md) | A match leaves its replicas only once the archive holds it safely. |
 | [write-once](write-once.md) | Archived objects are never replaced, an accepted loss revives no match, and unreadable is not absent. |
 | [cut-offs](cut-offs.md) | A cut-off is stored beside a result, and ranked when it is read. |
