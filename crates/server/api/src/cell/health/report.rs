@@ -5,6 +5,7 @@ use crate::rpc::Rpc;
 use crate::{Node, Result, cell::telemetry};
 use ironfield_core_host::{Call, Overview, Reply};
 use ironfield_protocol::api::{NodeState, NodeStatus};
+use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::{CellId, NodeId, NodeInfo};
 use ironfield_server_membership::Load;
 use ironfield_server_net::keys::KeysSummary;
