@@ -34,6 +34,7 @@ spec:
       labels: {{ $labels }}
     spec:
       enableServiceLinks: false
+      serviceAccountName: {{ .Release.Name }}
       automountServiceAccountToken: false
       imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
       nodeSelector: {{ toJson $own.nodeSelector }}
