@@ -65,6 +65,7 @@ before the first release.
 | [archive](archive.md) | A match leaves its replicas only once the archive holds it safely. |
 | [write-once](write-once.md) | Archived objects are never replaced, an accepted loss revives no match, and unreadable is not absent. |
 | [cut-offs](cut-offs.md) | A cut-off is stored beside a result, and ranked when it is read. |
+| [store](store.md) | A cluster with no bucket runs a small S3 server of ours, and old folders are imported offline. |
 | [archive-repair](archive-repair.md) | Archive folders compare their contents and repair each other. |
 | [feed-heads](feed-heads.md) | Hosts tell each other how far the feed has got, so its readers need not list a bucket. |
 | [search](search.md) | A search scans an index that can be made again from the statuses. |
