@@ -66,7 +66,8 @@ before the first release.
 | [write-once](write-once.md) | Archived objects are never replaced, an accepted loss revives no match, and unreadable is not absent. |
 | [cut-offs](cut-offs.md) | A cut-off is stored beside a result, and ranked when it is read. |
 | [store](store.md) | A cluster with no bucket runs a small S3 server of ours, and old folders are imported offline. |
-| [archive-repair](archive-repair.md) | Archive folders compare their contents and repair each other. |
+| [one-store](one-store.md) | A cell has one store, and only the store can say that something is absent. |
+| [archive-repair](archive-repair.md) | Archive folders compared their contents and repaired each other, until one store replaced them. |
 | [feed-heads](feed-heads.md) | Hosts tell each other how far the feed has got, so its readers need not list a bucket. |
 | [search](search.md) | A search scans an index that can be made again from the statuses. |
 | [streaming-replays](streaming-replays.md) | Replays move through temporary files, in bounded memory. |

@@ -1,6 +1,6 @@
 # An heir expires a lost cell's replays by its own, shorter retention
 
-**State:** open. **Found by:** a review of the archive.
+**State:** fixed. **Found by:** a review of the archive.
 
 ## How it showed
 
@@ -13,9 +13,8 @@ so a lost cell's is unknown. So is that of a closed cell whose hosts were restar
 
 ## Fix
 
-None has been tried. Each cell could publish its retention in its record, and an heir could sweep, repair and index each cell's replays by the longer of the two.
+Each host's retention is in the store. An heir sweeps each cell's replays by the longest of that cell's, and keeps for ever those of a cell that recorded none.
 
 ## Test
 
-`accepting_a_cells_loss_does_not_shorten_the_life_of_its_replays`, which is expected to fail. A fix must also replace the end of
-`a_cell_that_keeps_replays_less_long_expires_anothers_only_if_loss_is_accepted`.
+`an_heir_keeps_each_retired_cells_replays_by_that_cells_retention_or_else_for_ever` and `an_heir_expires_what_it_has_inherited_by_the_retired_cells_retention`.

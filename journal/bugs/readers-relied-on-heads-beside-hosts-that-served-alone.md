@@ -1,6 +1,6 @@
 # Readers listed nothing beside hosts that could give out results by themselves
 
-**State:** fixed, but for one case. **Found by:** a review and an independent test of the archive (YO5).
+**State:** fixed. **Found by:** a review and an independent test of the archive (YO5).
 
 ## How it showed
 
@@ -14,16 +14,13 @@ may have changed since. And on two machines a host gives out a batch without tel
 
 ## Fix
 
-A reader lists the bucket while two hosts are silent, and on two machines while one is. Readers and writers take the latter rule from one function, `proxies`.
-
-By reading, a single cut-off host that gains a new one can still do it: `cut-off-side-grows`. No fix for that has been tried.
-Listing beside any silent host would mend it, at several requests for each read beside a dead host.
+An empty page needs [a listing that began after the request](../one-store.md). A narrower rule came first, which listed only while two hosts were silent.
+It left the known issue `cut-off-side-grows`: a single cut-off host that gained a new one.
 
 ## Test
 
-`on_two_machines_a_reader_lists_while_any_host_is_silent` and `heads_are_relied_on_while_one_host_is_silent_or_has_forgotten`.
-The second used to assert that nothing is listed beside a silent zone of two hosts, which was the bug.
+`a_reader_gets_a_result_of_which_its_host_was_never_told` and `a_reader_gets_the_results_of_a_host_that_no_member_knows`.
 
 ## Cost
 
-In those cases each read of the feed costs a few requests to the bucket, and fails while the bucket is down.
+Each empty page costs requests to the store, and fails while the store is down.

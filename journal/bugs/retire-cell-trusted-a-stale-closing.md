@@ -16,7 +16,7 @@ What `close-cell` had found stayed in etcd whatever the cell did later. It also 
 `accept-archive` first takes the cell's record from empty back to closed. So does a host that keeps replays longer than the record says, or sees none of its tokens.
 `close-cell` waits until a move has been read back.
 
-A host that starts with a longer retention and stops again without reaching etcd cannot do that. It is part of [`heir-shortens-retention`](heir-shortens-retention.md).
+A host that starts with a longer retention and stops again without reaching etcd cannot do that. It was part of [`heir-shortens-retention`](heir-shortens-retention.md).
 
 ## Test
 

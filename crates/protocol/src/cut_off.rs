@@ -3,6 +3,7 @@
 //! A cut-off is neither a turn nor a result. The match never closes another turn, and can go on only
 //! as a new match, from the turns that were kept.
 
+use crate::format::OptionalSince;
 use crate::{Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,10 @@ pub struct CutOff {
     pub ahead: Vec<Seat>,
     /// The seats that came back at, or just before, the last turn that was kept.
     pub confirming: Vec<Seat>,
+    /// Whether the match is so old that it may have had a result, which has since expired. If you have that
+    /// result, it stands.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub may_have_had_result: bool,
 }
 
 /// Why a match was cut off.

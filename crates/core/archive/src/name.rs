@@ -2,7 +2,6 @@
 
 use crate::Attachment;
 use ironfield_protocol::api::{MatchStatus, Relative};
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{CellId, MatchId, TurnNumber};
 use serde::{Deserialize, Serialize};
 
@@ -25,15 +24,15 @@ pub enum Name {
     },
     /// A replay of this many turns of a match that was cut off. Replicas that are sealed apart may each
     /// store one of another length.
-    Prefix(Needs<2>, MatchId, TurnNumber),
+    Prefix(MatchId, TurnNumber),
     /// The status that goes with that prefix, as JSON.
-    CutOffStatus(Needs<2>, MatchId, TurnNumber),
+    CutOffStatus(MatchId, TurnNumber),
     /// The match's snapshot of this turn.
-    Snapshot(Needs<2>, MatchId, TurnNumber),
+    Snapshot(MatchId, TurnNumber),
     /// A note that the match has this fork, as JSON.
-    Fork(Needs<2>, MatchId, Relative),
+    Fork(MatchId, Relative),
     /// An attachment that is not enclosed in the match's status.
-    Attachment(Needs<2>, MatchId, Attachment),
+    Attachment(MatchId, Attachment),
 }
 
 impl Name {
@@ -47,19 +46,19 @@ impl Name {
 
     /// The same for a match that was cut off with this many turns.
     pub fn of_cut_off(id: MatchId, turns: TurnNumber) -> [Name; 2] {
-        [Name::Prefix(needs(), id, turns), Name::CutOffStatus(needs(), id, turns)]
+        [Name::Prefix(id, turns), Name::CutOffStatus(id, turns)]
     }
 
     pub fn of_snapshot(id: MatchId, turn: TurnNumber) -> Name {
-        Name::Snapshot(needs(), id, turn)
+        Name::Snapshot(id, turn)
     }
 
     pub fn of_attachment(id: MatchId, attachment: Attachment) -> Name {
-        Name::Attachment(needs(), id, attachment)
+        Name::Attachment(id, attachment)
     }
 
     pub fn of_fork(parent: MatchId, fork: Relative) -> Name {
-        Name::Fork(needs(), parent, fork)
+        Name::Fork(parent, fork)
     }
 
     /// How many turns were kept, if this is one of a cut-off's objects.
@@ -95,10 +94,8 @@ impl Name {
     pub fn match_id(self) -> Option<MatchId> {
         match self {
             Name::Replay(id) | Name::Status(id) => Some(id),
-            Name::Prefix(_, id, _) | Name::CutOffStatus(_, id, _) => Some(id),
-            Name::Snapshot(_, id, _) | Name::Fork(_, id, _) | Name::Attachment(_, id, _) => {
-                Some(id)
-            }
+            Name::Prefix(id, _) | Name::CutOffStatus(id, _) => Some(id),
+            Name::Snapshot(id, _) | Name::Fork(id, _) | Name::Attachment(id, _) => Some(id),
             Name::Batch { .. } | Name::InheritedBatch { .. } => None,
         }
     }
@@ -110,9 +107,4 @@ impl Name {
             own => own,
         }
     }
-}
-
-/// An older build passes over the files of format 2, and is never told their names.
-fn needs() -> Needs<2> {
-    Needs::met_by(Format::NEWEST).expect("this build speaks format 2")
 }

@@ -105,7 +105,6 @@ impl Host {
             unsaved_orders: Vec::new(),
             lookups: Lookups::default(),
             last_tick: now,
-            has_owned_up: false,
             is_removed: false,
             disk_checked_by: Default::default(),
         }

@@ -113,7 +113,7 @@ pub async fn archived_status(node: &Node, id: MatchId, otherwise: Error) -> Resu
 
 /// The status that a leader gave, unless the match is held or cut off and the archive has a better one. A leader on a
 /// backup may have held or cut off a match that had ended, or had been cut off with more turns.
-pub async fn unless_outranked(node: &Node, status: MatchStatus) -> Result<MatchStatus> {
+pub async fn unless_outranked(node: &Node, mut status: MatchStatus) -> Result<MatchStatus> {
     let kept = status.cut_off.as_ref().map(|it| it.turns);
     if kept.is_none() && !status.held {
         return Ok(status);
@@ -123,7 +123,10 @@ pub async fn unless_outranked(node: &Node, status: MatchStatus) -> Result<MatchS
         Err(error) if error.code() != ProblemCode::NotFound => Err(Error::unavailable(
             "the match is held or cut off, and the archive is out of reach, which may have its result",
         )),
-        _ => Ok(status),
+        _ => {
+            node.host()?.archive.qualify_cut_off(&mut status).await.map_err(archive::failed)?;
+            Ok(status)
+        }
     }
 }
 

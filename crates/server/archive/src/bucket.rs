@@ -4,6 +4,7 @@ mod client;
 mod own_store;
 mod parts;
 mod probe;
+mod rules;
 mod signing;
 mod transport;
 
@@ -23,6 +24,7 @@ const CAUSE_CHARS_MAX: usize = 600;
 
 pub struct Bucket {
     pub objects: Client,
+    pub rules: rules::Rules,
     /// The service that it is reached at, or nothing for Amazon's.
     pub endpoint: String,
     parts: Client,
@@ -36,9 +38,18 @@ pub struct Bucket {
 impl Bucket {
     /// Opens `s3://bucket/prefix` with the usual `AWS_*` variables, or `ironfield://host:port/prefix` with the keys.
     pub fn at(url: &str, keys: Option<&Keys>, probe: Path, uploads: Uploads) -> Result<Bucket> {
-        let Clients { objects, parts, endpoint } = client::clients(url, keys)?;
+        let Clients { objects, parts, rules, endpoint } = client::clients(url, keys)?;
         let (honours_condition, loses_races) = Default::default();
-        Ok(Bucket { objects, endpoint, parts, uploads, probe, honours_condition, loses_races })
+        Ok(Bucket {
+            objects,
+            rules,
+            endpoint,
+            parts,
+            uploads,
+            probe,
+            honours_condition,
+            loses_races,
+        })
     }
 
     /// Stores a new object, and fails if its name is taken.

@@ -77,13 +77,13 @@ pub async fn verify(name: Name, blob: &Blob) -> Option<Checksum> {
 /// damage too. A replay, which may be large, is read through `reader`.
 pub fn check(name: Name, blob: &Blob, reader: impl Read) -> Option<Checksum> {
     let hash = match name {
-        Name::Replay(id) | Name::Prefix(_, id, _) => verify_trailer(reader, blob.size())
+        Name::Replay(id) | Name::Prefix(id, _) => verify_trailer(reader, blob.size())
             .ok()?
             .filter(|_| may_be_replay_of(id, name.turns_kept(), blob)),
         Name::Snapshot(..) => {
             verify_trailer(reader, blob.size()).ok()?.and_then(|_| digest_of_snapshot(name, blob))
         }
-        Name::Attachment(_, id, attachment) => verify_trailer(reader, blob.size())
+        Name::Attachment(id, attachment) => verify_trailer(reader, blob.size())
             .ok()?
             .and_then(|_| digest_of_attachment(id, attachment, blob)),
         Name::Status(_)

@@ -11,6 +11,7 @@ use crate::store::Horizon;
 use crate::{Archive, Cell, Result};
 use anyhow::{Context, ensure};
 use ironfield_protocol::CellId;
+use ironfield_protocol::api::MatchStatus;
 use std::sync::Mutex;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -33,6 +34,9 @@ const SWEEP_EVERY_MAX: Duration = Duration::from_secs(6 * 3600);
 
 /// How often a long sweep reads the retention again.
 const CONFIRM_EVERY: Duration = Duration::from_secs(5);
+
+/// S3 takes no request from a clock that is further than this from its own, by which it dates objects.
+const STORE_CLOCK_ERROR_S: u64 = 900;
 
 /// The cell's time, in seconds since 1970. The true time is within it if at most one clock is
 /// wrong.
@@ -109,15 +113,29 @@ impl Archive {
     }
 
     /// Has the hosts remember how far the feed may be swept by now, and returns that.
-    pub(crate) fn advance_feed_expiry(&self) -> Result<u64> {
+    pub(crate) async fn advance_feed_expiry(&self) -> Result<u64> {
         let cutoff = self.cutoff(FEED_RETENTION)? / FEED_STEP_S * FEED_STEP_S;
         self.identity.note_feed_expired_before(cutoff);
+        // A host with a full disk still sweeps. The others hear of it, and its next round tries again.
+        self.save_record().await.ok();
         Ok(cutoff)
     }
 
     /// An object from before this time is older than `retention`.
     pub(crate) fn cutoff(&self, retention: Duration) -> Result<u64> {
         Ok(self.clock.now()?.earliest.saturating_sub(retention.as_secs()))
+    }
+
+    /// Has a cut-off say whether its match may have had a result that has expired. Call it after a look for that result.
+    pub async fn qualify_cut_off(&self, status: &mut MatchStatus) -> Result<()> {
+        let Some(cut_off) = &mut status.cut_off else { return Ok(()) };
+        // A release that records no horizon may have swept by the same retention.
+        let horizon = self.store.horizon(Horizon::Begun, status.id.cell()).await?;
+        let by_retention = |it: Duration| self.latest_unix_s().saturating_sub(it.as_secs());
+        let horizon = horizon.or(self.retention.map(by_retention));
+        let created = status.result.as_ref().and_then(|it| it.created_unix_s).unwrap_or(0);
+        cut_off.may_have_had_result = horizon.is_some_and(|it| created < it + STORE_CLOCK_ERROR_S);
+        Ok(())
     }
 
     pub(crate) async fn keep_expiring(&self, cell: &impl Cell) {
@@ -137,7 +155,9 @@ impl Archive {
             for owner in self.cells(cell) {
                 let sweep = async {
                     match section {
-                        FEED => self.sweep(cell, FEED, owner, self.advance_feed_expiry()?).await,
+                        FEED => {
+                            self.sweep(cell, FEED, owner, self.advance_feed_expiry().await?).await
+                        }
                         _ => self.sweep_replays(cell, owner).await,
                     }
                 };

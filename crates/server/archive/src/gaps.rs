@@ -37,7 +37,10 @@ impl Archive {
     ) -> Result<Option<Batch>> {
         let batch = match (self.find(cell, name).await?, stored_unix_s) {
             (Lookup::Found(json), _) => Some(read_json(json).await?),
-            (Lookup::Absent, Some(date)) if self.has_batch_expired(date) => None,
+            (Lookup::Absent, Some(date)) if self.has_batch_expired(date) => {
+                self.advance_feed_expiry().await.ok();
+                None
+            }
             (Lookup::Unreadable, _) => bail!("part of the feed is out of reach or damaged"),
             (Lookup::Absent, date) => {
                 self.gaps.all().insert(name, date);
@@ -61,7 +64,7 @@ impl Archive {
     pub(crate) async fn keep_reviewing_gaps(&self, cell: &impl Cell) {
         loop {
             tokio::time::sleep(REVIEW_EVERY).await;
-            self.advance_feed_expiry().ok();
+            self.advance_feed_expiry().await.ok();
             self.review_gaps(cell).await;
         }
     }

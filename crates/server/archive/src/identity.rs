@@ -190,7 +190,8 @@ impl Archive {
             self.read_mark().await;
         }
         let sees_token = self.store.has_token(inquiry.token).await;
-        let mut own = Whereabouts { sees_token, ..self.identity.state().own.clone() };
+        let anchor = self.store.proof.expected().anchor;
+        let mut own = Whereabouts { sees_token, anchor, ..self.identity.state().own.clone() };
         // An operator's order may come before this host's next round.
         if inquiry.afresh && self.store.is_confirmed() {
             own.awaits_order = self.store.is_in_place().await.is_ok_and(|it| !it);
@@ -297,7 +298,16 @@ impl Archive {
         match (&verdict, &record) {
             (Verdict::Right, Some(record)) => {
                 self.follow_move(record.moves);
-                verdict = self.attempt(self.review_store(cell)).await.unwrap_or(Verdict::Unknown);
+                // This host may have missed the last batches, or have stopped before it saved that it had heard of them.
+                let is_new = !self.store.is_confirmed();
+                let same = others.values().filter(|it| it.record.as_ref() == Some(record));
+                let anchors =
+                    same.filter(|it| is_new || it.awaits_order).filter_map(|it| it.anchor);
+                let anchors = Vec::from_iter(anchors);
+                verdict = self
+                    .attempt(self.review_store(cell, anchors))
+                    .await
+                    .unwrap_or(Verdict::Unknown);
             }
             // Another host may be quicker. The next round shows how it went.
             (Verdict::Unmarked, _) => {
@@ -401,7 +411,7 @@ impl Archive {
         format!("{} {:016x}\n", self.identity.home.cluster, crate::random())
     }
 
-    async fn save_record(&self) -> Result<()> {
+    pub(crate) async fn save_record(&self) -> Result<()> {
         let _alone = self.identity.saving.lock().await;
         let saved = {
             let state = self.identity.state();

@@ -49,11 +49,11 @@ impl Partition {
         match name {
             Name::Replay(id)
             | Name::Status(id)
-            | Name::Prefix(_, id, _)
-            | Name::Snapshot(_, id, _)
-            | Name::Fork(_, id, _)
-            | Name::Attachment(_, id, _)
-            | Name::CutOffStatus(_, id, _) => Partition::Group(id.cell(), id.group()),
+            | Name::Prefix(id, _)
+            | Name::Snapshot(id, _)
+            | Name::Fork(id, _)
+            | Name::Attachment(id, _)
+            | Name::CutOffStatus(id, _) => Partition::Group(id.cell(), id.group()),
             Name::Batch { stream, .. } => Partition::Stream(own, stream),
             Name::InheritedBatch { cell, stream, .. } => Partition::Stream(cell, stream),
         }
@@ -131,11 +131,11 @@ pub fn path(cell: CellId, name: Name) -> String {
     match name {
         Name::Replay(id) => format!("{partition}/{id}.replay"),
         Name::Status(id) => format!("{partition}/{id}.json"),
-        Name::Prefix(_, id, turns) => format!("{partition}/{CUT_OFFS}/{id}.{turns}.cut"),
-        Name::CutOffStatus(_, id, turns) => format!("{partition}/{CUT_OFFS}/{id}.{turns}.json"),
-        Name::Snapshot(_, id, turn) => format!("{partition}/{id}.{turn}.snapshot"),
-        Name::Attachment(_, id, name) => format!("{partition}/{id}.{name}.attachment"),
-        Name::Fork(_, id, fork) => {
+        Name::Prefix(id, turns) => format!("{partition}/{CUT_OFFS}/{id}.{turns}.cut"),
+        Name::CutOffStatus(id, turns) => format!("{partition}/{CUT_OFFS}/{id}.{turns}.json"),
+        Name::Snapshot(id, turn) => format!("{partition}/{id}.{turn}.snapshot"),
+        Name::Attachment(id, name) => format!("{partition}/{id}.{name}.attachment"),
+        Name::Fork(id, fork) => {
             format!("{partition}/{FORKS}/{id}.{}.{}.json", fork.turns, fork.id)
         }
         Name::Batch { number, .. } | Name::InheritedBatch { number, .. } => {

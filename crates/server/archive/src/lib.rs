@@ -9,7 +9,8 @@
 //!   twice agree with what is stored, and `find` ranks the prefixes of one that was cut off.
 //! - `heads` finds where the feed's streams end, and `page` reads them. `gaps` keeps readers from passing a batch that
 //!   is missing before its time.
-//! - `expiry` deletes old objects, by a time that no single host's clock decides.
+//! - `expiry` deletes old objects, by a time that no single host's clock decides. `lifecycle` makes sure that the
+//!   bucket deletes none by itself.
 //! - `index` finds matches by player, label and date. `set_aside` keeps attachments through an outage.
 //!
 //! This crate opens no socket to its peers: the process supplies them as a [`Cell`].
@@ -31,6 +32,7 @@ pub mod import;
 mod index;
 mod ingest;
 mod layout;
+mod lifecycle;
 mod lookup;
 mod matches;
 mod outline;
@@ -80,6 +82,8 @@ pub struct Archive {
     probes: probes::Probes,
     clock: expiry::CellClock,
     set_aside: set_aside::SetAside,
+    /// The id of a lifecycle rule by which the bucket deletes the archive's objects.
+    harmful_rule: std::sync::Mutex<Option<String>>,
     /// How long this host would keep replays. `None` is for ever.
     retention: Option<Duration>,
 }
@@ -101,6 +105,7 @@ impl Archive {
             ingest: Default::default(),
             probes: Default::default(),
             clock: Default::default(),
+            harmful_rule: Default::default(),
             retention,
         }
     }
@@ -124,6 +129,7 @@ impl Archive {
         (self.identity.problem())
             .or_else(|| self.gap_problem())
             .or_else(|| self.index_problem())
+            .or_else(|| self.lifecycle_problem())
             .or_else(|| self.store.witness_problem())
             .or_else(|| self.store.race_problem())
     }
@@ -146,6 +152,7 @@ impl Archive {
             self.keep_probing(cell),
             self.keep_expiring(cell),
             self.store.keep_aborting_uploads(),
+            self.keep_reading_lifecycle_rules(),
             self.keep_offering_what_is_set_aside(),
         );
     }

@@ -53,7 +53,8 @@ impl Archive {
     }
 
     /// A stored cut-off that is at least as long as the one that is `offered`, or else that one.
-    async fn longest(&self, offered: Ended<Source>) -> Result<Ended<Source>> {
+    async fn longest(&self, mut offered: Ended<Source>) -> Result<Ended<Source>> {
+        self.qualify_cut_off(&mut offered.status).await?;
         let (id, listed) = (offered.status.id, self.store.cut_offs(offered.status.id).await?);
         let each = listed.iter().filter_map(|name| Some(Name::of_cut_off(id, name.turns_kept()?)));
         let longest = each.filter(|both| both.iter().all(|name| listed.contains(name))).max();

@@ -7,6 +7,7 @@ use crate::attachments::Attached;
 use crate::watchdog::Watchdog;
 use crate::{Archive, Attachment, Blob, Cell, Home, Name, Result, checksum, files, layout};
 use anyhow::{Context, ensure};
+use futures_util::future::join_all;
 use ironfield_protocol::NodeId;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -96,6 +97,23 @@ impl Archive {
         let is_listed = self.set_aside.is_listed.load(Ordering::Acquire);
         let has_some = !self.set_aside.waiting().is_empty();
         (has_some || is_listed).then_some(has_some)
+    }
+
+    /// The paths that those attachments will have in the store, or none if there are more than `most`.
+    pub fn paths_set_aside(&self, most: usize) -> Vec<String> {
+        let waiting = self.set_aside.waiting();
+        let all = waiting.iter().filter(|_| waiting.len() <= most);
+        all.map(|&name| layout::path(self.store.cell, name)).collect()
+    }
+
+    /// Whether the store has a sound object at each of these paths, which another host has set aside.
+    pub async fn has_all(&self, paths: &[String]) -> bool {
+        let is_stored = async |path: &String| {
+            let name = layout::name_at(self.store.cell, path)?;
+            self.store.checksum_of(name).await.ok()?.found()
+        };
+        self.store.is_confirmed()
+            && join_all(paths.iter().map(is_stored)).await.iter().all(Option::is_some)
     }
 
     /// Has these attachments archived later, though this host stops. Another machine keeps them too, in case its disk is lost.

@@ -151,6 +151,11 @@ impl Store {
         unless_missing(self.bucket()?.objects.delete(&path.into()).await).map(drop)
     }
 
+    /// The bucket's lifecycle configuration, which is empty if it has none. It is `None` if hosts may not read it.
+    pub(crate) async fn lifecycle_rules(&self) -> Result<Option<String>> {
+        self.bucket()?.rules.read().await
+    }
+
     /// Visits each file that `owner` has under `section`, with the object that it holds and its date.
     pub(crate) async fn visit(
         &self,

@@ -12,7 +12,6 @@ use ironfield_core_archive::{
 };
 use ironfield_core_host::{Done, EvidenceKind, EvidenceTask, SnapshotTask};
 use ironfield_protocol::api::MatchStatus;
-use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{GroupId, MatchId, NodeId};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -92,8 +91,7 @@ impl ArchiveDriver {
             EvidenceKind::Parts => Attachment::Parts(task.id.turn, task.id.side),
             EvidenceKind::State => Attachment::Claim(task.id.turn, task.id.side),
         };
-        let needs = Needs::met_by(Format::NEWEST).expect("this build speaks format 2");
-        let name = Name::Attachment(needs, task.room, attachment);
+        let name = Name::Attachment(task.room, attachment);
         self.jobs.insert(self.core.store_one(name, packed), Job::Evidence(task));
     }
 

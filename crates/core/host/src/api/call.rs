@@ -10,7 +10,7 @@ use bytes::Bytes;
 use ironfield_core_room::Order;
 use ironfield_core_search::{Filter, Findings};
 use ironfield_protocol::api::{ArchivedSnapshot, MatchStatus, Phase};
-use ironfield_protocol::format::OptionalSince;
+use ironfield_protocol::format::{Needs, OptionalSince};
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, GroupId, MatchId, MatchSpec, NodeId, TurnNumber};
 use serde::{Deserialize, Serialize};
@@ -118,6 +118,8 @@ pub enum Call {
     /// Says whether this host's data directory has evidence of a divergence that the archive may lack. The
     /// answer is `Reply::Done`.
     NoteEvidence(bool),
+    /// Says that it has some, and gives all the names that it will have in the archive.
+    NameEvidence(Needs<4>, Vec<String>),
 }
 
 /// A step in suspending or forking a match.
@@ -323,6 +325,9 @@ pub struct DeparturesView {
     /// The hosts that last said that they had evidence of a divergence to archive.
     #[serde(default, with = "OptionalSince::<3>")]
     pub needed_for_evidence: Vec<NodeId>,
+    /// For each of those, the names that its evidence will have in the archive, or none if they are not known.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub evidence_names: BTreeMap<NodeId, Vec<String>>,
 }
 
 /// One host, as another sees it.

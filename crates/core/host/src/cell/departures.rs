@@ -19,6 +19,9 @@ pub struct Departures {
     /// Whether each host has a divergence's evidence that the archive may lack. Only that host raises the version.
     #[serde(default, with = "OptionalSince::<3>")]
     evidence: BTreeMap<NodeId, ((Incarnation, u64), bool)>,
+    /// The names that the evidence will have in the archive, as of that version. There are none if they are too many.
+    #[serde(default, with = "OptionalSince::<4>")]
+    evidence_names: BTreeMap<NodeId, ((Incarnation, u64), Vec<String>)>,
 }
 
 /// The end of one disk's membership. The greater of two is the newer.
@@ -81,11 +84,25 @@ impl Departures {
     }
 
     /// Takes a host's own word, in its `incarnation`.
-    pub fn declare_evidence(&mut self, host: NodeId, incarnation: Incarnation, has_some: bool) {
+    pub fn declare_evidence(
+        &mut self,
+        host: NodeId,
+        incarnation: Incarnation,
+        has_some: bool,
+        names: &[String],
+    ) {
         let ((latest, count), known) = self.evidence.get(&host).copied().unwrap_or_default();
-        if has_some != known {
-            self.evidence.insert(host, ((latest.max(incarnation), count + 1), has_some));
+        if has_some != known || names != self.names_of_evidence(host) {
+            let version = (latest.max(incarnation), count + 1);
+            self.evidence.insert(host, (version, has_some));
+            self.evidence_names.insert(host, (version, names.into()));
         }
+    }
+
+    /// The names of all the evidence that `host` last declared, or none if they are not known.
+    pub fn names_of_evidence(&self, host: NodeId) -> &[String] {
+        let version = self.evidence.get(&host).map(|it| it.0);
+        self.evidence_names.get(&host).filter(|it| Some(it.0) == version).map_or(&[], |it| &it.1)
     }
 
     pub fn holders_of_evidence(&self) -> impl Iterator<Item = NodeId> {
@@ -94,6 +111,7 @@ impl Departures {
 
     pub fn merge(&mut self, other: Departures) {
         keep_newer(&mut self.evidence, other.evidence);
+        keep_newer(&mut self.evidence_names, other.evidence_names);
         keep_newer(&mut self.requests, other.requests);
         keep_newer(&mut self.removals, other.removals);
         keep_newer(&mut self.partings, other.partings);
@@ -115,11 +133,10 @@ impl Departures {
     }
 }
 
-fn keep_newer<K: Ord, V: Ord + Copy>(
-    ours: &mut BTreeMap<K, V>,
-    theirs: impl IntoIterator<Item = (K, V)>,
-) {
+fn keep_newer<K: Ord, V: Ord>(ours: &mut BTreeMap<K, V>, theirs: impl IntoIterator<Item = (K, V)>) {
     for (key, value) in theirs {
-        ours.entry(key).and_modify(|ours| *ours = value.max(*ours)).or_insert(value);
+        if ours.get(&key) < Some(&value) {
+            ours.insert(key, value);
+        }
     }
 }

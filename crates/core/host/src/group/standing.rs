@@ -72,7 +72,8 @@ impl Hosted {
             let turns = self.turns_served();
             let Claims { ahead, confirming, .. } = self.held.take().unwrap_or_default().claims;
             let (ahead, confirming) = (ahead.iter().collect(), confirming.iter().collect());
-            self.cut_off = Some(CutOff { turns, reason, ahead, confirming });
+            self.cut_off =
+                Some(CutOff { turns, reason, ahead, confirming, may_have_had_result: false });
         }
     }
 }

@@ -67,7 +67,11 @@ impl Host {
             Call::AsOf(version, order) => return self.on_order(id, *order, Some(version)),
             Call::Init => self.init(None),
             Call::NoteEvidence(has_some) => {
-                self.has_evidence = Some(has_some);
+                self.has_evidence = Some((has_some, Vec::new()));
+                Ok(Reply::Done)
+            }
+            Call::NameEvidence(_, names) => {
+                self.has_evidence = Some((true, names));
                 Ok(Reply::Done)
             }
             Call::NoteRefounding(founding) => {

@@ -97,9 +97,9 @@ impl Host {
 
     /// Has the register say whether this host has evidence to archive, so that it is not removed once it has stopped.
     pub(super) fn declare_evidence(&mut self) {
-        if let Some(has_some) = self.has_evidence {
+        if let Some((has_some, names)) = &self.has_evidence {
             let (me, incarnation) = (self.cx.me(), self.cx.wal.notes.incarnation());
-            self.cx.cell.register.departures.declare_evidence(me, incarnation, has_some);
+            self.cx.cell.register.departures.declare_evidence(me, incarnation, *has_some, names);
         }
     }
 
@@ -122,6 +122,10 @@ impl Host {
             needed_for_seals: sealed_holdings
                 .needed(|it| !self.cx.cell.is_lost(it) && !departures.is_removed(it)),
             needed_for_evidence: departures.holders_of_evidence().collect(),
+            evidence_names: departures
+                .holders_of_evidence()
+                .map(|host| (host, departures.names_of_evidence(host).into()))
+                .collect(),
         }
     }
 }

@@ -20,7 +20,6 @@ impl Host {
         tracing::warn!(
             "the bucket or other hosts have heard this one save more than its disk has: it is old"
         );
-        self.has_owned_up = true;
         let cx = &mut self.cx;
         cx.wal.begin_doubt();
         let groups: Vec<_> = self.replicas.iter().map(|(id, _)| id).collect();
@@ -66,11 +65,6 @@ impl Host {
         {
             self.on_register(register);
         }
-    }
-
-    /// Whether a witness has shown, in this run, that the disk is old.
-    pub fn has_owned_up(&self) -> bool {
-        self.has_owned_up
     }
 
     /// Ends the doubt once this host cannot lack a group without knowing.

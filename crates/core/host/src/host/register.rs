@@ -7,7 +7,6 @@ use crate::host::state::{Host, UnsavedOrder};
 use crate::storage::doubt::Doubt;
 use crate::wire::{PeerMessage, Sender};
 use ironfield_protocol::NodeId;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// How long the answer to an operator's order waits for the disk. After that the host answers
@@ -92,11 +91,6 @@ impl Host {
             self.on_tombstones(unsealed.into_iter().collect());
             self.join_key_group();
         }
-    }
-
-    /// The hosts that have told this run how far its disk had come.
-    pub fn disk_checked_by(&self) -> &BTreeSet<NodeId> {
-        &self.disk_checked_by
     }
 
     /// Begins a new incarnation if the register names a later one than this process's own. That one

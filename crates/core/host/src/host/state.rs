@@ -25,19 +25,17 @@ pub struct Host {
     pub(super) whole_marks: BTreeMap<GroupId, WholeMarks>,
     /// How many sealed groups the register named when this host last looked.
     pub(super) seals_seen: usize,
-    /// Whether the data directory has a divergence's evidence to archive, once the server has said.
-    pub(super) has_evidence: Option<bool>,
+    /// Whether the data directory has a divergence's evidence to archive, and its names, once the server has said.
+    pub(super) has_evidence: Option<(bool, Vec<String>)>,
     pub(super) unknown_matches: UnknownMatches,
     pub(super) periodic: PeriodicTasks,
     pub(super) logged_matches: LoggedMatches,
     pub(super) unsaved_orders: Vec<UnsavedOrder>,
     pub(super) lookups: Lookups,
     pub(super) last_tick: Time,
-    /// Whether a witness has shown, in this run, that the disk is old.
-    pub(super) has_owned_up: bool,
     /// Whether the cell has removed the host of this disk.
     pub(super) is_removed: bool,
-    /// The hosts whose registers this run has seen, and which would have shown that.
+    /// The hosts whose registers this run has seen, and which would have shown that its disk is old.
     pub(super) disk_checked_by: BTreeSet<NodeId>,
 }
 

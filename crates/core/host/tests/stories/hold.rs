@@ -285,7 +285,7 @@ fn a_seat_that_is_ahead_cuts_the_match_off_though_another_has_confirmed_it() {
     story.claim(0, Some(end));
     story.assert_held_for(25);
     story.claim(1, Some(end + 1));
-    let CutOff { turns, reason, ahead, confirming } = story.cut_off_within(3);
+    let CutOff { turns, reason, ahead, confirming, .. } = story.cut_off_within(3);
     assert_eq!((reason, ahead, confirming), (CutOffReason::Ahead, vec![Seat(1)], vec![Seat(0)]));
     assert!((end - 3..=end).contains(&turns));
     assert_eq!(story.cell.archived, [story.id].into());
@@ -485,7 +485,7 @@ fn a_match_with_one_outcome_to_which_nobody_returns_is_cut_off_after_ten_minutes
     story.give_outcome(0);
     let end = story.cut_power();
     story.assert_held_for(598);
-    let CutOff { turns, reason, ahead, confirming } = story.cut_off_within(4);
+    let CutOff { turns, reason, ahead, confirming, .. } = story.cut_off_within(4);
     assert_eq!((reason, ahead, confirming), (CutOffReason::Unconfirmed, vec![], vec![]));
     assert!((end - 3..=end).contains(&turns));
     assert_eq!(story.cell.archived, [story.id].into());

@@ -14,7 +14,11 @@ use ironfield_protocol::{GroupId, NodeId};
 use ironfield_server_archive::Testimony;
 use ironfield_server_membership::RunId;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tokio::time::timeout;
+
+const STORE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Removes a node that has stopped, if it has not run since `run`.
 pub async fn remove(node: &Node, id: NodeId, run: RunId) -> Result<()> {
@@ -80,10 +84,11 @@ impl Inquiry {
     pub async fn hold(node: &Node, id: NodeId) -> Inquiry {
         let (mut others, question) = (node.own_hosts(), Testify(id));
         others.retain(|host| host.id != id);
-        let (evidence, answers) =
+        let (mut evidence, answers) =
             tokio::join!(Evidence::gather(node), node.call_each(&others, &question));
         let answers = others.iter().zip(answers);
         let testimonies = answers.filter_map(|(host, it)| Some((host.id, it.ok()?))).collect();
+        excuse_stored_evidence(node, id, &mut evidence).await;
         Inquiry { id, evidence, testimonies }
     }
 
@@ -189,6 +194,21 @@ impl Inquiry {
     pub async fn record(&self, node: &Node) -> Result<()> {
         let case = self.case();
         if case.is_recorded() { Ok(()) } else { node.call_hosts(case.call()).await }
+    }
+}
+
+/// A host that has stopped cannot say that its evidence of divergences has been archived by another. The store can.
+async fn excuse_stored_evidence(node: &Node, id: NodeId, evidence: &mut Evidence) {
+    let (Ok(host), None) = (node.host(), evidence.report_of(id)) else { return };
+    let views = evidence.cores().map(|(_, core)| &core.departures);
+    let views = views.filter(|it| it.needed_for_evidence.contains(&id));
+    let names = views.map(|it| it.evidence_names.get(&id).filter(|names| !names.is_empty()));
+    let Some(lists) = names.collect::<Option<Vec<_>>>() else { return };
+    let names = Vec::from_iter(BTreeSet::from_iter(lists.into_iter().flatten().cloned()));
+    if timeout(STORE_PATIENCE, host.archive.has_all(&names)).await == Ok(true) {
+        for core in evidence.reports.iter_mut().filter_map(|it| it.core.as_mut()) {
+            core.departures.needed_for_evidence.retain(|&it| it != id);
+        }
     }
 }
 

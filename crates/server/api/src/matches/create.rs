@@ -348,6 +348,11 @@ impl Rpc for Deliver {
         if matches!(self.call, Call::Allocate) {
             node.ensure_listed()?;
         }
+        if matches!(self.call, Call::Allocate | Call::Create { .. })
+            && node.host()?.archive.is_removed()
+        {
+            return Err(Error::unavailable("this host has been removed from its cell"));
+        }
         let host = match self.to {
             Recipient::Leader => {
                 let result = AtLeader(self.call).handle(node).await?;

@@ -10,6 +10,7 @@ use futures_util::future::{try_join, try_join_all};
 use ironfield_core_host::{Call, Evidence, EvidenceId, EvidenceTask};
 use ironfield_protocol::api::{DivergenceReport, Postmortem, Side, SideReport, SideState};
 use ironfield_protocol::client::SnapshotClaim;
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::{MatchId, StateHash, TurnNumber};
 use ironfield_server_archive::{Attached, Attachment, Blob, Lookup, streaming};
 use ironfield_server_host::EvidenceJob;
@@ -19,6 +20,9 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 
 const DECLARE_WITHIN: Duration = Duration::from_millis(100);
+
+/// Every host saves and passes on the names. A host with more must itself say that it has archived them.
+const DECLARED_NAMES_MAX: usize = 64;
 
 impl Node {
     /// Archives a piece of evidence, in one of these `slots`.
@@ -46,17 +50,20 @@ impl Node {
         archive.attach_only_copies(self, &files, slots).await
     }
 
-    /// Tells the core whether evidence is set aside here, whenever that changes. Never returns.
+    /// Tells the core what evidence is set aside here, whenever that changes. Never returns.
     pub(crate) async fn keep_declaring_evidence(&self) {
         let Ok(host) = self.host() else { return };
         let mut declared = None;
         loop {
             tokio::time::sleep(DECLARE_WITHIN).await;
-            if let Some(has_some) = host.archive.has_set_aside()
-                && declared != Some(has_some)
-                && host.core.call(Call::NoteEvidence(has_some)).await.is_ok()
-            {
-                declared = Some(has_some);
+            let Some(has_some) = host.archive.has_set_aside() else { continue };
+            let names = host.archive.paths_set_aside(DECLARED_NAMES_MAX);
+            let call = match Needs::met_by(self.membership.versions().in_use()) {
+                Some(needs) if !names.is_empty() => Call::NameEvidence(needs, names),
+                _ => Call::NoteEvidence(has_some),
+            };
+            if declared.as_ref() != Some(&call) && host.core.call(call.clone()).await.is_ok() {
+                declared = Some(call);
             }
         }
     }

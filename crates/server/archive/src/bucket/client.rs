@@ -1,6 +1,7 @@
 //! Builds the S3 clients of one bucket.
 
 use super::own_store::OwnStore;
+use super::rules::Rules;
 use super::transport::{Connector, Transport};
 use crate::Result;
 use anyhow::{Context, bail};
@@ -19,6 +20,7 @@ pub struct Clients {
     pub objects: Client,
     /// It retries however long a request has taken, since one failed part would waste all that came before it.
     pub parts: Client,
+    pub rules: Rules,
     /// The service that they reach, or nothing for Amazon's.
     pub endpoint: String,
 }
@@ -57,8 +59,9 @@ pub fn clients(url: &str, keys: Option<&Keys>) -> Result<Clients> {
     let backoff = BackoffConfig { init_backoff: Duration::from_millis(500), ..Default::default() };
     let patiently = RetryConfig { max_retries: 5, retry_timeout: Duration::MAX, backoff };
     let parts = s3.with_credentials(credentials.clone()).with_retry(patiently).build()?;
+    let rules = Rules::of(objects.clone());
     let [objects, parts] = [objects, parts].map(|it| PrefixStore::new(it, prefix));
-    Ok(Clients { objects, parts, endpoint })
+    Ok(Clients { objects, parts, rules, endpoint })
 }
 
 /// Adds the settings in the usual `AWS_*` variables.

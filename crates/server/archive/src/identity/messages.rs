@@ -4,6 +4,7 @@
 //! with their default values. Nothing here reads them.
 
 use crate::Lookup;
+use crate::store::Anchor;
 use ironfield_protocol::NodeId;
 use ironfield_protocol::format::OptionalSince;
 use serde::{Deserialize, Serialize};
@@ -65,6 +66,9 @@ pub struct Whereabouts {
     pub(super) roster: Roster,
     #[serde(default, with = "OptionalSince::<2>")]
     pub(super) is_covered: bool,
+    /// The last batch that it knows to have been stored.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub(super) anchor: Option<Anchor>,
 }
 
 /// The answer that a host of format 3 needs from most of its cell before it calls anything absent.

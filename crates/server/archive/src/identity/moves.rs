@@ -61,7 +61,8 @@ impl Archive {
         (state.own.record, state.problem) = (record, Some(super::IS_CHECKING.into()));
         // An operator has accepted whatever the store lacks.
         (state.tally.serial, state.own.awaits_order) = (0, false);
-        self.store.proof.expected().standing = Standing::Doubted;
+        let mut expected = self.store.proof.expected();
+        (expected.standing, expected.anchor) = (Standing::Doubted, None);
         self.store.proof.review.notify_one();
     }
 

@@ -1,7 +1,7 @@
 //! What a host looks for and records in a store that has the cell's mark.
 
 use super::verdict::Verdict;
-use crate::store::{CheckIn, Run};
+use crate::store::{Anchor, CheckIn, Run};
 use crate::{Archive, Cell, Result, layout};
 use ironfield_protocol::NodeId;
 
@@ -23,8 +23,13 @@ impl Archive {
         self.store.ensure_in_place().await
     }
 
-    /// Judges whether the store has all that this host knows to have been stored, and if so checks in.
-    pub(super) async fn review_store(&self, cell: &impl Cell) -> Result<Verdict> {
+    /// Judges whether the store has all that is known to have been stored, and if so checks in. The `anchors` are
+    /// other hosts'.
+    pub(super) async fn review_store(
+        &self,
+        cell: &impl Cell,
+        anchors: Vec<Anchor>,
+    ) -> Result<Verdict> {
         let Some(founding) = cell.founding() else { return Ok(Verdict::Unknown) };
         // If all of a cell's disks are wiped, only its store shows that it is not new. The cell must hear that before
         // this host calls anything absent.
@@ -34,8 +39,9 @@ impl Archive {
             }
             self.identity.state().has_checked_founding = true;
         }
-        let (lost, has_check_in) =
-            tokio::try_join!(self.store.lost_anchor(), self.store.has_check_in())?;
+        let own = self.store.proof.expected().anchor;
+        let lost = self.store.first_lost(own.into_iter().chain(anchors).collect());
+        let (lost, has_check_in) = tokio::try_join!(lost, self.store.has_check_in())?;
         let expected = self.store.proof.expected().clone();
         let mut earlier = None;
         if !has_check_in || expected.check_in.is_none() || expected.has_written {
@@ -49,8 +55,8 @@ impl Archive {
             self.identity.state().is_removed |= is_removed;
             earlier = Some(own);
         }
-        if let Some(batch) = lost {
-            let path = layout::path(self.store.cell, batch);
+        if let Some(anchor) = lost {
+            let path = layout::path(self.store.cell, anchor.batch);
             return Ok(Verdict::Incomplete(format!(
                 "cannot find batches of the results feed, such as the latest, {path}. The store may \
                  have been restored from a backup"

@@ -140,7 +140,7 @@ impl Archive {
 fn version_of(name: Name) -> Option<(MatchId, Version)> {
     match name {
         Name::Status(id) => Some((id, Version::Result)),
-        Name::CutOffStatus(_, id, turns) => Some((id, Version::CutOff(turns))),
+        Name::CutOffStatus(id, turns) => Some((id, Version::CutOff(turns))),
         _ => None,
     }
 }

@@ -11,7 +11,7 @@
 use super::Store;
 use crate::{Lookup, Name, Result, layout};
 use anyhow::{anyhow, ensure};
-use futures_util::future::OptionFuture;
+use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Instant;
@@ -113,8 +113,9 @@ impl Store {
 
     async fn check(&self) -> Result<bool> {
         let Standing::Confirmed(own) = self.standing() else { return Ok(self.is_confirmed()) };
+        let anchor = Vec::from_iter(self.proof.expected().anchor);
         let (mark, lost, has_check_in) =
-            tokio::try_join!(self.read_mark(), self.lost_anchor(), self.has_check_in())?;
+            tokio::try_join!(self.read_mark(), self.first_lost(anchor), self.has_check_in())?;
         let is_in_place = mark == Some(own) && lost.is_none() && has_check_in;
         if !is_in_place {
             self.proof.review.notify_one();
@@ -122,14 +123,14 @@ impl Store {
         Ok(is_in_place)
     }
 
-    /// The anchor, if the store lacks it.
-    pub(crate) async fn lost_anchor(&self) -> Result<Option<Name>> {
+    /// The first of these anchors that the store lacks.
+    pub(crate) async fn first_lost(&self, mut anchors: Vec<Anchor>) -> Result<Option<Anchor>> {
         let now = ironfield_server_net::clock::unix_s();
-        let anchor = self.proof.expected().anchor;
-        let anchor = anchor.filter(|it| it.stored_unix_s + ANCHOR_AGE_MAX_S > now);
-        let look = anchor.map(|it| self.has(layout::path(self.cell, it.batch)));
-        let is_lost = OptionFuture::from(look).await.transpose()? == Some(false);
-        Ok(anchor.filter(|_| is_lost).map(|it| it.batch))
+        anchors.retain(|it| it.stored_unix_s + ANCHOR_AGE_MAX_S > now);
+        anchors.dedup();
+        let looks = anchors.iter().map(|it| self.has(layout::path(self.cell, it.batch)));
+        let are_there = try_join_all(looks).await?;
+        Ok(are_there.iter().position(|is_there| !is_there).map(|at| anchors[at]))
     }
 
     /// Whether the store has this run's latest check-in, if there has been one.

@@ -2,6 +2,8 @@
 
 use crate::archive::{end, plan_s3, start_s3};
 use crate::lab::{Lab, text};
+use crate::seaweed::{IN_BUCKET, Seaweed};
+use reqwest::Method;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
@@ -92,4 +94,47 @@ fn an_error_does_not_pass_for_a_buckets_refusal_to_replace_an_object() {
     lab.await_problem(1, "SlowDown");
     *is_failing.lock().unwrap() = false;
     lab.await_problem(1, "ignores the condition `If-None-Match`");
+}
+
+#[test]
+fn health_fails_for_as_long_as_a_lifecycle_rule_expires_the_archive() {
+    let mut lab = Lab::new(false);
+    let bucket = Seaweed::start(&mut lab);
+    let lab = lab.with_cell(IN_BUCKET);
+    let rule = "<LifecycleConfiguration><Rule><ID>tidy</ID><Status>Enabled</Status>\
+                <Filter><Prefix>replays/</Prefix></Filter><Expiration><Days>30</Days></Expiration>\
+                </Rule></LifecycleConfiguration>";
+    bucket.send(Method::PUT, "?lifecycle", rule).unwrap();
+    lab.await_problem(1, "deletes the archive's objects");
+    assert_eq!(lab.run(1, "admin health").status.code(), Some(1));
+    bucket.send(Method::DELETE, "?lifecycle", "").unwrap();
+    lab.await_members(1, 3);
+}
+
+#[test]
+fn health_passes_if_hosts_may_not_read_the_lifecycle_rules() {
+    let mut lab = Lab::new(false);
+    let (front, s3) = (TcpListener::bind(plan_s3(&mut lab)).unwrap(), lab.ports.claim().unwrap());
+    let (_s3, (refused, refusals)) = (start_s3(&lab, s3), std::sync::mpsc::channel());
+    // The rules are asked for on a connection of their own.
+    let relay = move |mut host: TcpStream| -> std::io::Result<()> {
+        let mut head = [0; 4096];
+        let len = host.read(&mut head)?;
+        if String::from_utf8_lossy(&head[..len]).contains("lifecycle") {
+            refused.send(()).ok();
+            return host.write_all(b"HTTP/1.1 403 -\r\ncontent-length: 0\r\n\r\n");
+        }
+        let mut s3 = TcpStream::connect(s3)?;
+        let (mut answers, mut back) = (s3.try_clone()?, host.try_clone()?);
+        std::thread::spawn(move || std::io::copy(&mut answers, &mut back));
+        std::io::copy(&mut head[..len].chain(host), &mut s3).map(drop)
+    };
+    std::thread::spawn(move || {
+        for (host, relay) in front.incoming().flatten().zip(std::iter::repeat(relay)) {
+            std::thread::spawn(move || relay(host));
+        }
+    });
+    let lab = lab.with_cell(FLAGS[0]);
+    assert_eq!(refusals.iter().take(3).count(), 3);
+    lab.run_ok(1, "admin health");
 }

@@ -365,3 +365,13 @@ fn a_restarted_host_is_kept_while_it_cannot_list_its_evidence() {
     lab.await_members(1, 3);
     assert!(state.is_file());
 }
+
+#[test]
+fn a_stopped_host_is_removed_once_another_has_archived_its_evidence() {
+    let (mut lab, _s3, state) = leaving_with_evidence(Format::NEWEST, &[4, 5]);
+    lab.kill(4);
+    await_obstacle(&lab, 4, "does not answer, and had evidence");
+    std::fs::remove_dir(&state).unwrap();
+    lab.await_members(1, 3);
+    assert!(state.is_file());
+}

@@ -41,6 +41,7 @@ mod passes;
 mod player;
 mod regions;
 mod removal;
+mod restored_store;
 mod retirement;
 mod saves;
 mod scopes;

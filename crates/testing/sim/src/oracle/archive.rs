@@ -47,10 +47,8 @@ impl Oracle {
     pub fn on_archive_write(&mut self, name: Name, content: &Content<Bytes>) {
         let (Content::File(bytes) | Content::Json(bytes)) = content;
         let (part, versions) = match name {
-            Name::Replay(id) | Name::Prefix(_, id, _) => {
-                (Part::Replay, vec![(id, name.turns_kept())])
-            }
-            Name::Status(id) | Name::CutOffStatus(_, id, _) => {
+            Name::Replay(id) | Name::Prefix(id, _) => (Part::Replay, vec![(id, name.turns_kept())]),
+            Name::Status(id) | Name::CutOffStatus(id, _) => {
                 (Part::Status, vec![(id, name.turns_kept())])
             }
             Name::Snapshot(..) => {

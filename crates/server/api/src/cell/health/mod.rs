@@ -67,7 +67,7 @@ const CHECKS: &[fn(&Evidence) -> Vec<Problem>] = &[
     places::rooms_fit_without_any_host,
     zones::any_zone_can_go,
     storage::segments_are_sound,
-    storage::archive_has_its_copies,
+    storage::archive_is_in_order,
     archiving::no_result_is_overdue,
     archiving::ended_matches_leave_room,
 ];

@@ -1,4 +1,4 @@
-//! The checks on what hosts keep outside their logs: compacted segments, and the archive's copies.
+//! The checks on what hosts keep outside their logs: compacted segments, and the archive.
 
 use super::{Evidence, Problem, ProblemName};
 
@@ -20,7 +20,7 @@ pub fn segments_are_sound(evidence: &Evidence) -> Vec<Problem> {
     problems.collect()
 }
 
-pub fn archive_has_its_copies(evidence: &Evidence) -> Vec<Problem> {
+pub fn archive_is_in_order(evidence: &Evidence) -> Vec<Problem> {
     let repairing = evidence.reports.iter().filter(|report| report.status.repairing_archive);
     let problems = repairing.map(|report| {
         let id = report.status.info.id;

@@ -183,10 +183,6 @@ const COUNTERS: &[Description] = &[
         "Objects in the archive that failed their checksum",
     ),
     (
-        "ironfield_archive_copies_restored_total",
-        "Copies of archived objects made in place of lost or damaged ones",
-    ),
-    (
         "ironfield_archive_expiry_failures_total",
         "Sweeps that could not delete all that had expired",
     ),

@@ -43,7 +43,6 @@ impl Metrics {
         metrics::counter!("ironfield_witness_failures_total").absolute(0);
         metrics::counter!("ironfield_archive_expiry_failures_total").absolute(0);
         metrics::counter!("ironfield_archive_objects_damaged_total").absolute(0);
-        metrics::counter!("ironfield_archive_copies_restored_total").absolute(0);
         metrics::counter!("ironfield_edge_accept_errors_total").absolute(0);
         metrics::counter!("ironfield_edge_raw_datagrams_total").absolute(0);
         metrics::counter!("ironfield_edge_datagrams_unsent_total").absolute(0);

@@ -1,0 +1,9 @@
+//! Three hosts' archives that share a real `ironfield store`, and call each other directly.
+
+mod attachments;
+mod cut_offs;
+mod expiry;
+mod feed;
+mod restores;
+mod rig;
+mod write_once;

@@ -1,0 +1,156 @@
+//! A store that has been emptied or restored from a backup denies nothing, and takes nothing, until that is accepted.
+
+use crate::rig::*;
+use ironfield_protocol::NodeId;
+use ironfield_server_archive::{Attachment, Lookup};
+use std::fs;
+
+/// Checks every kind of denial, and that no match could be released.
+async fn assert_nothing_is_denied(host: &Host<'_>) {
+    let archive = host.archive();
+    assert!(!host.denies(ID).await, "the match gets a 404");
+    assert!(archive.complete_match(ID).await.is_err(), "a held match would play on");
+    assert!(archive.forks(host, ID).await.is_err(), "it has no forks");
+    assert!(host.feed().await.is_err(), "the feed has an end");
+    assert!(archive.store().ensure_in_place().await.is_err(), "a missing record would count");
+    assert!(host.offer(other(99)).await.is_err(), "a match would be released");
+}
+
+async fn assert_an_order_ends_the_doubt(cell: &Cell<'_>) {
+    cell.accept_archive().await;
+    for (number, host) in (100..).zip(cell.hosts()) {
+        assert!(host.denies(ID).await);
+        host.offer(other(number)).await.unwrap();
+        assert!(host.results().await.contains(&other(number).0));
+    }
+}
+
+#[tokio::test]
+async fn an_emptied_store_denies_nothing_from_the_first_request_on() {
+    in_a_cell(async |cell| {
+        cell.host(0).add(9).await.unwrap();
+        cell.site.restore();
+        for host in cell.hosts() {
+            assert_nothing_is_denied(&host).await;
+        }
+        assert_an_order_ends_the_doubt(cell).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_store_that_has_lost_a_result_of_a_moment_ago_denies_nothing_at_any_host() {
+    in_a_cell(async |cell| {
+        cell.site.back_up();
+        cell.host(0).add(9).await.unwrap();
+        let mark = cell.host(2).archive().store().mark_number();
+        cell.site.restore();
+        // A host that has written nothing since the backup goes first, and its write must not hide the loss.
+        assert!(cell.host(2).offer(other(1)).await.is_err(), "a match would be released");
+        for host in cell.hosts().iter().rev() {
+            assert_nothing_is_denied(host).await;
+        }
+        assert_an_order_ends_the_doubt(cell).await;
+        assert_ne!(cell.host(2).archive().store().mark_number(), mark);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_store_that_was_restored_while_every_host_was_down_denies_nothing() {
+    let site = Site::new().await;
+    site.run(async |cell| {
+        site.back_up();
+        cell.host(0).add(9).await.unwrap();
+    })
+    .await;
+    site.restore();
+    let cell = &site.idle([None; 3]);
+    cell.work_during(async {
+        let says_so = |it: String| it.contains("restored from a backup");
+        for host in cell.hosts() {
+            until("it has noticed", async || {
+                assert!(!host.denies(ID).await, "the match gets a 404");
+                host.archive().problem().is_some_and(says_so)
+            })
+            .await;
+        }
+        assert_nothing_is_denied(&cell.host(1)).await;
+        assert_an_order_ends_the_doubt(cell).await;
+    })
+    .await;
+}
+
+/// No batch of the feed is lost, so only the writer's check-in shows it.
+#[tokio::test]
+async fn a_store_that_has_lost_only_an_attachment_is_exposed_by_its_writer_to_every_host() {
+    in_a_cell(async |cell| {
+        let names = || {
+            let check_ins = fs::read_dir(cell.site.object("cells/0/hosts")).unwrap();
+            Vec::from_iter(check_ins.map(|it| it.unwrap().file_name()))
+        };
+        let before = names();
+        cell.site.back_up();
+        cell.host(0).archive().attach(ID, Attachment::Network, "lost".into()).await.unwrap();
+        until("it has checked in", async || before.iter().any(|it| !names().contains(it))).await;
+        cell.site.restore();
+        let host = cell.host(1);
+        until("another host has noticed", async || host.archive().problem().is_some()).await;
+        let found = host.archive().find_attachment(&host, ID, Attachment::Network).await;
+        assert_eq!(found.unwrap(), Lookup::Unreadable);
+        assert_an_order_ends_the_doubt(cell).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_store_that_is_put_right_again_needs_no_order() {
+    in_a_cell(async |cell| {
+        cell.site.back_up();
+        cell.host(0).add(9).await.unwrap();
+        cell.site.restore();
+        assert_nothing_is_denied(&cell.host(0)).await;
+        // A restore leaves what it has replaced in the backup's place.
+        cell.site.restore();
+        until("the cell is well", async || cell.is_well()).await;
+        assert_eq!(cell.host(1).results().await, [version(9).0]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_host_on_a_backup_or_an_empty_disk_does_not_take_a_sound_store_for_restored() {
+    let site = Site::new().await;
+    site.run(async |cell| cell.host(0).add(9).await.unwrap()).await;
+    let record = site.data(0).join("archive-id");
+    let old = fs::read(&record).unwrap();
+    site.run(async |cell| cell.host(0).offer(other(1)).await.unwrap()).await;
+    fs::write(record, old).unwrap();
+    fs::remove_dir_all(site.data(1)).unwrap();
+    site.run(async |cell| assert!(cell.host(0).denies(other(2).0.id).await)).await;
+}
+
+#[tokio::test]
+async fn a_store_that_is_not_known_to_be_the_cells_takes_no_token() {
+    let site = Site::new().await;
+    assert!(site.idle([None; 3]).host(0).archive().store().leave_token(1).await.is_err());
+}
+
+#[tokio::test]
+async fn a_removed_host_finds_that_in_the_store_and_a_new_host_with_its_id_does_not() {
+    let site = Site::new().await;
+    site.run(async |cell| {
+        cell.apart.lock().unwrap().insert(2);
+        cell.host(0).archive().record_removal(NodeId(2)).await.unwrap();
+        until("it has noticed", async || cell.host(2).archive().is_removed()).await;
+        // Its results still count, and its absence of a check-in did not pass for a restore.
+        cell.apart.lock().unwrap().clear();
+        until("it has archived its match", async || cell.host(2).add(9).await.is_ok()).await;
+        assert_eq!(cell.host(0).results().await[0], version(9).0);
+    })
+    .await;
+    let cell = &site.idle([None; 3]);
+    cell.work_during(until("it remembers", async || cell.host(2).archive().is_removed())).await;
+    fs::remove_dir_all(site.data(2)).unwrap();
+    site.run(async |cell| assert!(!cell.host(2).archive().is_removed())).await;
+}
