@@ -42,7 +42,7 @@ The first three share one back-off: after a second of failures, one *trial* begi
 | The same, after 3 s and three times its expected duration, and four times as long at each try | Chosen. On a link of 0.3 Mbit/s the first part is tried for 4, 16, 63 and 140 s. The rate is then known, and the next goes through at once |
 
 At first reads were sent again too. That let a download wait 35 s, where its caller allows 30, and two tests said so. A read now fails after 20 s, as before.
-So results can still wait that long behind a swallowed read: they came 19 s after the 3 s of swallowed requests.
+Results then came 19 s after the 3 s of swallowed requests, since all of them waited for one shared check of the store's mark. A caller now makes its own check after 3 s. T2_RESULT
 
 **A host that alone cannot use the store.**
 

@@ -5,6 +5,7 @@ mod feed;
 mod horizon;
 mod index;
 mod marks;
+mod shared_check;
 mod tokens;
 mod witness;
 mod writes;

@@ -9,12 +9,12 @@
 //! - this host's latest [check-in](super::check_ins), which follows any other write of its own within seconds.
 
 use super::Store;
+use super::shared_check::SharedCheck;
 use crate::{Lookup, Name, Result, layout};
 use anyhow::{anyhow, ensure};
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use std::sync::{Mutex, MutexGuard};
-use std::time::Instant;
 use tokio::sync::Notify;
 
 /// An older anchor is not looked for, since the feed expires after 14 days.
@@ -44,8 +44,7 @@ pub struct Anchor {
 #[derive(Default)]
 pub struct Proof {
     expected: Mutex<Expected>,
-    /// When the latest check began, and what it showed. It is held during a check, so that callers share the next.
-    checked: tokio::sync::Mutex<Option<(Instant, Result<bool, String>)>>,
+    checked: SharedCheck<Result<bool, String>>,
     /// Has the store's standing reviewed at once.
     pub review: Notify,
 }
@@ -102,13 +101,8 @@ impl Store {
     }
 
     pub(crate) async fn is_in_place(&self) -> Result<bool> {
-        let asked_at = Instant::now();
-        let mut checked = self.proof.checked.lock().await;
-        if checked.as_ref().is_none_or(|(began, _)| *began <= asked_at) {
-            let began = Instant::now();
-            *checked = Some((began, self.check().await.map_err(|it| crate::bucket::cause_of(&it))));
-        }
-        checked.clone().expect("there has been one").1.map_err(|cause| anyhow!(cause))
+        let check = async { self.check().await.map_err(|it| crate::bucket::cause_of(&it)) };
+        self.proof.checked.run(check).await.map_err(|cause| anyhow!(cause))
     }
 
     async fn check(&self) -> Result<bool> {
