@@ -42,7 +42,10 @@ The first three share one back-off: after a second of failures, one *trial* begi
 | The same, after 3 s and three times its expected duration, and four times as long at each try | Chosen. On a link of 0.3 Mbit/s the first part is tried for 4, 16, 63 and 140 s. The rate is then known, and the next goes through at once |
 
 At first reads were sent again too. That let a download wait 35 s, where its caller allows 30, and two tests said so. A read now fails after 20 s, as before.
-Results then came 19 s after the 3 s of swallowed requests, since all of them waited for one shared check of the store's mark. A caller now makes its own check after 3 s. T2_RESULT
+After 3 s of swallowed requests, results then reached a reader of the feed in 19 s. The guess was that all waited for one shared check of the store's mark, so a caller now makes its own
+after 3 s. That can happen, but the time stayed at 18 s: the reader's own request had been swallowed, and got a 503 after 20 s. In three runs where it was not, results came in 6.9 to 7.5 s.
+
+A joiner also waited its full 10 s for a silent store, even at the start of a fork with 59 turns. It now plays from the seed once that would have been quicker.
 
 **A host that alone cannot use the store.**
 
@@ -67,5 +70,6 @@ The verdict stays for the run, or a later try would pass by chance. Archiving go
 ## What is left
 
 - A reservation lasts while its seat uploads. Colluding players of three matches with states of 64 MiB can delay a host's other large saves by dripping. Small saves, results and evidence do not wait for them.
+- A read that the store swallows takes 20 s to fail.
 - A seat is asked for evidence even while that budget is full.
 - A download of a live match, and one from the store through the API, still use a temporary file. They stop at the disk's reserve.

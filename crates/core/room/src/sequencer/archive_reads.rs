@@ -22,6 +22,8 @@ pub(super) struct ArchiveReads(BTreeMap<TurnNumber, Read>);
 #[derive(Debug)]
 struct Read {
     since: Time,
+    /// When the latest try began.
+    tried_at: Time,
     /// When the last try failed, unless another is under way.
     failed_at: Option<Time>,
 }
@@ -38,12 +40,25 @@ impl ArchiveReads {
         self.0.get(&turn).is_some_and(|read| now - read.since >= SLOW_AFTER)
     }
 
+    /// Whether one try has been under way for that long.
+    pub fn is_silent(&self, now: Time, turn: TurnNumber) -> bool {
+        self.0
+            .get(&turn)
+            .is_some_and(|read| read.failed_at.is_none() && now - read.tried_at >= SLOW_AFTER)
+    }
+
     /// Returns whether the caller must begin a read, of a snapshot that is not given up.
     pub fn begin(&mut self, now: Time, turn: TurnNumber) -> bool {
         self.0.retain(|_, read| read.failed_at.is_none_or(|at| now - at < GIVEN_UP_FOR));
         match self.0.get_mut(&turn) {
-            Some(read) => read.failed_at.take_if(|at| now - *at >= RETRY_AFTER).is_some(),
-            None => self.0.insert(turn, Read { since: now, failed_at: None }).is_none(),
+            Some(read) => {
+                let is_due = read.failed_at.take_if(|at| now - *at >= RETRY_AFTER).is_some();
+                read.tried_at = if is_due { now } else { read.tried_at };
+                is_due
+            }
+            None => {
+                self.0.insert(turn, Read { since: now, tried_at: now, failed_at: None }).is_none()
+            }
         }
     }
 

@@ -68,8 +68,20 @@ impl Request {
             return self.since;
         }
         let to_upload = Duration::from_secs(wanted.len.into()) / BYTES_PER_S_AWAITED;
-        let to_play = spec.period() * turns_skipped / CATCH_UP_SPEED;
-        self.since + (SEARCH_TIME + to_upload).max(to_play) * self.patience()
+        self.since
+            + (SEARCH_TIME + to_upload).max(time_to_play(spec, turns_skipped)) * self.patience()
+    }
+
+    /// Whether its joiners could by now have played the turns that the `wanted` snapshot would spare them.
+    pub fn could_have_played(
+        &self,
+        now: Time,
+        spec: &MatchSpec,
+        wanted: SnapshotClaim,
+        held: Option<TurnNumber>,
+    ) -> bool {
+        let turns_skipped = wanted.turn.saturating_sub(held.unwrap_or(0));
+        self.asker != Asker::Archive && now - self.since >= time_to_play(spec, turns_skipped)
     }
 
     fn patience(&self) -> u32 {
@@ -78,6 +90,10 @@ impl Request {
             Asker::Archive => ARCHIVE_PATIENCE,
         }
     }
+}
+
+fn time_to_play(spec: &MatchSpec, turns: TurnNumber) -> Duration {
+    spec.period() * turns / CATCH_UP_SPEED
 }
 
 /// How many bytes of an upload had come at two recent times. A mean over the whole upload would let a seat send

@@ -454,7 +454,9 @@ impl Uploads {
         let is_coming = |it: &Upload| it.asked_at < search_ends && it.may_finish_by(now, deadline);
         let can_ask = now < search_ends
             && !(self.askable(now, &wanted) & self.reachable(now, room)).is_empty();
-        let has_source = can_ask || self.is_in_archive(now, room, &wanted);
+        let is_read_too_slow = self.archive_reads.is_silent(now, wanted.claim.turn)
+            && request.could_have_played(now, room.spec(), wanted.claim, held);
+        let has_source = can_ask || self.is_in_archive(now, room, &wanted) && !is_read_too_slow;
         // The archive gets no second chance, so it also waits for the host to have room.
         let has_room = wanted.claim.len <= self.len_max || request.asker == Asker::Archive;
         // A seat that is busy with another snapshot is asked for this one next.

@@ -125,6 +125,19 @@ fn a_joiner_gets_a_seats_copy_of_a_snapshot_while_the_archive_is_silent() {
 }
 
 #[test]
+fn a_joiner_plays_a_short_match_from_its_seed_while_the_archive_is_silent() {
+    let mut table = with_snapshot(2, &SMALL[0]);
+    _ = table.sequencer.archive_snapshot(table.now, &table.room, 601);
+    upload_until(&mut table, &SMALL[1], |_, _| 2000, |it| !archived(&it.room).is_empty());
+    table.sequencer.snapshot_evicted(table.archive[0].name);
+    table.ignores_reads = true;
+    table.find_snapshot(TurnNumber::MAX);
+    // Its seats no longer have the snapshot, as in a fork.
+    let ticks = upload_until(&mut table, &SMALL[1], |_, _| 0, |it| !it.found.is_empty());
+    assert!(table.found == [None] && ticks < 60, "{:?} after {ticks} ticks", table.found);
+}
+
+#[test]
 fn a_joiner_does_not_wait_for_seats_that_stall_drip_or_slow_down() {
     let slows_down = |_, sent| if sent < 1_400_000 { 200_000 } else { 1 };
     for rate in [|_, _| 0, |_, _| 4000, slows_down] {
