@@ -48,6 +48,36 @@ one wrong clock, the store's, lock every host out. With `--plaintext` it is chec
 The first launchers gave hosts `s3://` and four `AWS_*` variables. One test started a host without them, and the S3 client then asked a cloud's metadata address
 for a key. `ironfield://` reads no variable, and has no such fallback.
 
+## Replicated stores
+
+A studio with no cloud account needs more than one copy. Each candidate ran as three nodes on one machine, on loopback and one disk, once. A node was
+killed with SIGKILL. No power was cut, so `strace` stood in for that: it showed which files were synced.
+
+| Check | Ceph 20.2.4 | Ceph 16.2.15 | SeaweedFS 4.18 with etcd |
+|---|---|---|---|
+| A second write of a name | Refused | Refused | Refused |
+| The same, as an upload in parts | Refused | **Replaced it** | Refused |
+| Races of eight writers with two winners | 0 of 200 | 0 of 200 | 0 of 15 |
+| Races of six uploads in parts without just one winner | 0 of 50 | Not run | Not run |
+| Objects denied by another node just after their write | 0 of 200 | 0 of 200 | 0 of 200 |
+| Syncs in 50 writes | 501, of which 447 on the OSDs | 915, of which 894 on the OSDs | 501, of which **none on a volume** |
+| Writes beside a dead node | 40 of 40 | 40 of 40 | 40 of 40 |
+| Reads of those and of 200 older objects | All | All | All |
+| 30 s after that node returned and another died | All 40 read and listed | All 40 read and listed | **No answer** in 15 s |
+| Stored objects that a conditional write then replaced | 0 of 10 | 0 of 10 | 0 of 10 |
+
+Each Ceph node was a monitor, a BlueStore OSD and a gateway, with three copies, no manager and no authentication between its daemons. Version 20 came from Debian's unstable suite.
+Three hosts then played 100 matches on it for 90 s, through one gateway and without TLS, and another of its nodes was killed in the middle. Every promise held, 93 replays were checked,
+and `health` passed afterwards. The manual's load balancer was not tried.
+
+Each SeaweedFS node was a master, a volume server, a filer, a gateway and an etcd member, with two copies and `fs.configure -fsync` on the buckets.
+
+Two wrong guesses. A count of syncs was meant to show durability, and SeaweedFS passed it, but all of its syncs were etcd's and its masters'. And the first checks tried the condition only on
+writes in one piece, which Ceph 16 passes. The hosts' own probe tries both.
+
+The manual's other rows are from earlier runs of the same checks. With three nodes, MinIO 2025-01-20 denied 40 of 40 objects, and replaced 10 of 10, in the last two checks.
+SeaweedFS with a metadata store on each node denied 2 of 200 new objects, and took 0 of 40 writes beside a dead node.
+
 ## The import
 
 `ironfield archive import` reads every folder's copy of a name before it stores any, because the store takes one write.
