@@ -150,7 +150,9 @@ test("a timeline tells of a lost leader, and of a stop of all hosts", async (t) 
   await until("he has moved", () => ![null, edge].includes(bob.client.edge));
   killed.restart();
   await playOn(30);
-  await finding(/^The whole match froze for|^bob .* was slow or failed/);
+  await finding(
+    /^The whole match froze for|^Players were interrupted for|^bob .* was slow or failed/,
+  );
   await checkAtEachWidth(page, "failover");
 
   await Promise.all(hosts.map((host) => stop(host.process, "SIGKILL")));

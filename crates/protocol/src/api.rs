@@ -3,6 +3,7 @@
 mod cells;
 mod decommission;
 mod postmortems;
+pub mod schema;
 mod seating;
 
 mod saves;
@@ -14,6 +15,7 @@ use crate::turn::{Divergence, EndReason};
 use crate::{CellId, GroupId, MatchId, NodeId, PassGeneration, Seat, StateHash, TurnNumber};
 use crate::{CutOff, MatchResult, Remarks};
 use crate::{MatchSpec, NodeInfo};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 pub use crate::Pass;
@@ -25,8 +27,17 @@ pub use postmortems::{
 pub use saves::{ArchivedSnapshot, Forks, Relative};
 pub use seating::{AssignRequest, Assigned, InputRequest, InputSaved};
 
+/// The longest label of a match, in bytes of UTF-8.
+pub const LABEL_BYTES_MAX: usize = 128;
+/// The most spectators' passes that one request may ask for.
+pub const SPECTATORS_PER_REQUEST_MAX: u32 = 1000;
+/// The `ticket_ttl_s` of a request that gives none.
+pub const TICKET_TTL_DEFAULT_S: u32 = 12 * 3600;
+/// The longest `ticket_ttl_s`.
+pub const TICKET_TTL_MAX_S: u32 = 7 * 24 * 3600;
+
 /// A match as the API shows it: the answer to `GET /v1/matches/{id}`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct MatchStatus {
     /// The match's id.
     pub id: MatchId,
@@ -48,28 +59,34 @@ pub struct MatchStatus {
     pub policy: Policy,
     /// The players, times and outcomes so far. It is `None` if an older server wrote this status.
     pub result: Option<MatchResult>,
-    /// Whether the match closes no turn until its players have confirmed its log, as after a power cut.
+    /// Whether the match closes no turn until its players have confirmed its log, as after a power cut. Orders get a 503 meanwhile.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "bool")]
     pub held: bool,
-    /// Where and why the match was cut off, if it was. Its phase is then [`Phase::CutOff`].
+    /// Where and why the match was cut off, if it was. Its phase is then `cut_off`.
     #[serde(default, with = "Since::<2>")]
+    #[schemars(with = "Option<CutOff>")]
     pub cut_off: Option<CutOff>,
     /// The seats that came back after a hold had ended, and claimed turns which the match does not have.
     #[serde(default, with = "OptionalSince::<3>")]
+    #[schemars(with = "Vec<Seat>")]
     pub other_history: Vec<Seat>,
     /// Whether the backend has suspended the match, so that its result decides nothing.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "bool")]
     pub suspended: bool,
     /// The match that this one was forked from.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "Option<Relative>")]
     pub parent: Option<Relative>,
     /// The snapshots that a fork can start from though no player has them any more, oldest first.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "Vec<ArchivedSnapshot>")]
     pub archived_snapshots: Vec<ArchivedSnapshot>,
 }
 
 /// The part of a match's status that follows from its saved turns.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct RoomStatus {
     /// The stage that the match has reached.
     pub phase: Phase,
@@ -93,25 +110,30 @@ pub struct RoomStatus {
     /// What a referee needs besides the result.
     #[serde(default)]
     pub remarks: Remarks,
-    /// Whether only clients of version 2 can read the match's turns.
+    /// Whether clients of protocol version 1 are refused, since they could not read the match's turns.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "bool")]
     pub needs_version_2: bool,
-    /// The divergences of which the room collects evidence.
+    /// The divergences of which the room collects parts and states.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "Vec<Postmortem>")]
     pub postmortems: Vec<Postmortem>,
     /// The generation of each seat's first pass, in a match that began with recorded turns in format 4 or later.
     #[serde(default, with = "OptionalSince::<4>")]
+    #[schemars(with = "Vec<PassGeneration>")]
     pub first_passes: Vec<PassGeneration>,
-    /// The history of the seats, which a fork takes over. It is `None` while the result and the turns say as much.
+    /// The history of the seats, in hexadecimal, which a fork takes over. It is `None` while the result and the turns say as much.
     #[serde(default, with = "OptionalSince::<4>")]
+    #[schemars(with = "Option<String>")]
     pub ledger: Option<Ledger>,
-    /// Who sent the hashes of those divergences, and of the first few.
+    /// Who sent the hashes of those divergences, and of the first few. A divergence's own route gives that as each side's `senders`.
     #[serde(default, with = "OptionalSince::<4>")]
+    #[schemars(with = "Vec<FlagSenders>")]
     pub flag_senders: Vec<FlagSenders>,
 }
 
 /// Why a match is paused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum PauseCause {
     /// Its players all asked for a pause.
@@ -123,7 +145,7 @@ pub enum PauseCause {
 }
 
 /// The stages of a match.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
     /// The match was created from a recorded log, which is still being saved.
@@ -151,7 +173,7 @@ impl Phase {
 }
 
 /// One seat of a match's status.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SeatStatus {
     /// Whether the seat's player is in the match.
     pub presence: Presence,
@@ -161,11 +183,12 @@ pub struct SeatStatus {
     pub reported_turn: Option<TurnNumber>,
     /// Whether the seat is open, or its player has left, been removed or been dropped. Only such a seat can be assigned.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "bool")]
     pub vacant: bool,
 }
 
 /// Whether a seat's player is in the match.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Presence {
     /// The player has never connected.
@@ -183,25 +206,29 @@ pub enum Presence {
 }
 
 /// The body of `POST /v1/matches`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct CreateMatch {
     /// The match's settings.
     pub spec: MatchSpec,
-    /// The matchmaker's own name for the match.
+    /// The matchmaker's own name for the match. Its limit counts bytes of UTF-8.
+    #[schemars(length(max = LABEL_BYTES_MAX))]
     pub label: String,
     /// The backend's id for each seat's player, in order, to be repeated in the result. A seat with none is open.
+    /// Give no list, or an entry for each seat.
     #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schemars(transform = schema::players)]
     pub players: Vec<Option<String>>,
     /// How the match treats players who are not there.
     #[serde(skip_serializing_if = "Policy::is_default")]
     pub policy: Policy,
-    /// The cell to create the match in. By default, any of its region that has room.
+    /// The cell to create the match in. By default, any open cell of its region that has room.
     pub cell: Option<CellId>,
-    /// The region to create the match in. By default, that of the node which is asked.
+    /// The region to create the match in. By default, that of the node which is asked. It cannot be given with `cell`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub region: Option<String>,
     /// For how many seconds the passes can be used to connect.
+    #[schemars(transform = schema::ticket_ttl)]
     pub ticket_ttl_s: Option<u32>,
 }
 
@@ -244,7 +271,7 @@ impl ResumeMatch {
 }
 
 /// The answer to a request that creates a match.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(from = "seating::CreatedInJson", into = "seating::CreatedInJson")]
 pub struct Created {
     /// The new match.
@@ -254,32 +281,35 @@ pub struct Created {
 }
 
 /// The body of `POST /v1/matches/{id}/passes`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct PassRequest {
     /// The seat to issue a pass for, if any.
     pub seat: Option<Seat>,
     /// How many spectators' passes to issue.
+    #[schemars(range(max = SPECTATORS_PER_REQUEST_MAX))]
     pub spectators: u32,
     /// How many spectators are expected in all, if that is more than `spectators`. A large audience
     /// is spread over the gateways of other cells.
     pub audience: u32,
     /// For how many seconds the passes can be used to connect.
+    #[schemars(transform = schema::ticket_ttl)]
     pub ticket_ttl_s: Option<u32>,
 }
 
 /// The answer to a [`PassRequest`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Passes {
     /// The seat's pass, if one was asked for, and then the spectators' passes.
     pub passes: Vec<Pass>,
 }
 
 /// The body of `POST /v1/matches/{id}/pause`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct PauseRequest {
     /// After this many seconds the match resumes by itself, so a forgotten one still ends.
+    #[schemars(range(min = 1, max = crate::registration::TIMEOUT_S_MAX))]
     pub limit_s: u32,
     /// If this is given, the order is carried out only while the status shows the same number.
     pub pause_orders: Option<u32>,
@@ -292,7 +322,7 @@ impl Default for PauseRequest {
 }
 
 /// The body of `POST /v1/matches/{id}/resume`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct EndPauseRequest {
     /// If this is given, the order is carried out only while the status shows the same number.
@@ -300,7 +330,7 @@ pub struct EndPauseRequest {
 }
 
 /// The body of `POST /v1/matches/{id}/seats/{seat}/remove`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct RemoveRequest {
     /// If this is given, the order is carried out only while the result shows the same for the seat.
@@ -308,19 +338,21 @@ pub struct RemoveRequest {
 }
 
 /// The body of `POST /v1/matches/{id}/seats/{seat}/reissue`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ReissueRequest {
     /// The id of the substitute. By default the seat keeps its player's id.
+    #[schemars(transform = schema::player_id)]
     pub player: Option<String>,
     /// For how many seconds the new pass can be used to connect.
+    #[schemars(transform = schema::ticket_ttl)]
     pub ticket_ttl_s: Option<u32>,
     /// If this is given, the order is carried out only while the result shows the same for the seat.
     pub pass_generation: Option<PassGeneration>,
 }
 
 /// The answer to a [`ReissueRequest`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Reissued {
     /// The match, with the seat's earlier passes revoked.
     pub status: MatchStatus,
@@ -345,7 +377,7 @@ pub struct MatchQuery {
 }
 
 /// One page of the matches that are not yet in the archive.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct MatchPage {
     /// The matches, in the order of their ids.
     pub matches: Vec<MatchStatus>,
@@ -359,14 +391,16 @@ pub struct MatchPage {
     pub leaderless_groups: usize,
     /// The cells that did not answer. All their matches are missing.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "Vec<CellId>")]
     pub unreachable_cells: Vec<CellId>,
     /// Whether there may be cells that were not asked, because etcd could not confirm the list of cells.
     #[serde(default, with = "OptionalSince::<4>")]
+    #[schemars(with = "bool")]
     pub cells_unconfirmed: bool,
 }
 
 /// One cell, as its nodes see it: the answer to `GET /v1/cluster`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Cluster {
     /// The cell that is described.
     pub cell: CellId,
@@ -379,45 +413,53 @@ pub struct Cluster {
     /// What an operator should know, in sentences. It is empty only if it is safe to take one more
     /// host away.
     pub problems: Vec<String>,
-    /// The stable name of each of those, under which the runbook has its remedy. It is empty if an
+    /// The stable name of each of those, in order, under which the runbook has its remedy. It is empty if an
     /// older host has answered.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "Vec<String>")]
     pub problem_names: Vec<String>,
     /// For each kind of key, a digest of those that the answering host accepts and uses.
     #[serde(default)]
     pub key_digests: std::collections::BTreeMap<String, String>,
     /// How the cell's players are doing, or `None` if an older host has answered.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "Option<Play>")]
     pub play: Option<Play>,
-    /// Whether a group may be gone without a trace. Searches are then incomplete until an operator accepts that.
+    /// Whether a group may be gone without a trace. Searches then name the cell as incomplete, until
+    /// `POST /v1/cluster/accept-damage`.
     #[serde(default, with = "OptionalSince::<3>")]
+    #[schemars(with = "bool")]
     pub untraced_loss: bool,
     /// What is wrong but makes no host harder to spare, such as a short outage of the archive, in sentences.
     #[serde(default, with = "OptionalSince::<4>")]
+    #[schemars(with = "Vec<String>")]
     pub notices: Vec<String>,
 }
 
 /// How the players of a [`Cluster`] are doing. The minutes are those of the last five, in the cell's own matches.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Play {
     /// How many players are connected to the cell's edges.
     pub players: u64,
     /// The share of `player_minutes` that had no stall, if there were any.
+    #[schemars(range(min = 0))]
     pub smooth_share: Option<f64>,
     pub player_minutes: u64,
     pub rough_minutes: u64,
-    /// Those of `rough_minutes` with a stall that the servers caused.
+    /// Those of `rough_minutes` with a stall that the room or an edge caused.
     pub rough_by_servers: u64,
     /// How many matches are not over.
     pub matches: u64,
     /// How many matches should be getting turns, and have had none for 2 s.
     pub matches_standing: u64,
     /// The share of its scarcest resource that the cell would use with one machine or zone gone, once that is known.
+    /// It is the metric `ironfield_cell_busy_ratio`. New matches stop at 0.8.
+    #[schemars(range(min = 0))]
     pub busy_ratio: Option<f64>,
 }
 
 /// One host or gateway of a [`Cluster`]. It is also the answer to `GET /v1/node`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct NodeStatus {
     /// The node's identity and addresses.
     pub info: NodeInfo,
@@ -457,7 +499,7 @@ pub struct NodeStatus {
 }
 
 /// The program that a node runs, and the formats that it speaks.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct NodeVersion {
     /// The program's version and commit, such as `0.1.0+a3b3c74`.
     pub build: String,
@@ -468,7 +510,7 @@ pub struct NodeVersion {
 }
 
 /// Whether a node can serve.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
     /// The node is serving.
@@ -483,7 +525,7 @@ pub enum NodeState {
 }
 
 /// One Raft group of a [`Cluster`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct GroupStatus {
     /// The group's id.
     pub id: GroupId,
@@ -505,11 +547,12 @@ pub struct GroupStatus {
     pub waiting_for: Vec<NodeId>,
     /// If the group may have lost a saved turn, the matches that `accept-damage` would cut off.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "Option<Vec<MatchId>>")]
     pub stopped: Option<Vec<MatchId>>,
 }
 
 /// The body of `POST /v1/nodes`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AddNode {
     /// The base URL of the new node's API.
@@ -517,7 +560,7 @@ pub struct AddNode {
 }
 
 /// The answer to `GET /v1/feed`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct FeedPage {
     /// The events that follow the request's cursor.
     pub events: Vec<FeedEvent>,
@@ -527,7 +570,7 @@ pub struct FeedPage {
 }
 
 /// One event of the results feed. Each is delivered at least once, so a reader must deduplicate.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum FeedEvent {
     /// The match is over, and its replay is in the archive.
@@ -561,7 +604,7 @@ pub enum FeedEvent {
 }
 
 /// The body of every answer that is not a success.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Problem {
     /// The kind of problem, for programs.
     pub code: ProblemCode,
@@ -569,11 +612,12 @@ pub struct Problem {
     pub message: String,
     /// The cell that a create needed in vain. It is set only if that request has made no match.
     #[serde(default, with = "OptionalSince::<2>")]
+    #[schemars(with = "Option<CellId>")]
     pub unreachable_cell: Option<CellId>,
 }
 
 /// The kinds of [`Problem`]. Each has one HTTP status.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ProblemCode {
     /// 400: the request is not valid.

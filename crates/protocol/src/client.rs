@@ -163,6 +163,7 @@ pub enum Action<'a> {
 
 /// What one seat says about its game's state after a turn. It is that seat's vote on a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 pub struct SnapshotClaim {
     /// The turn that the game had just played.
     pub turn: TurnNumber,

@@ -3,14 +3,14 @@
 //! A cut-off is neither a turn nor a result. The match never closes another turn, and can go on only
 //! as a new match, from the turns that were kept.
 
-use crate::format::OptionalSince;
 use crate::{Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
 
-/// Where and why a match was cut off.
-///
-/// The order of the fields is part of what servers store.
+/// Where and why a match was cut off. It may have lost a saved turn, so it has stopped for good, with no result. To go
+/// on, fork it.
+// The order of the fields is part of what servers store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 pub struct CutOff {
     /// How many turns were kept. Players may have had more.
     pub turns: TurnNumber,
@@ -22,12 +22,15 @@ pub struct CutOff {
     pub confirming: Vec<Seat>,
     /// Whether the match is so old that it may have had a result, which has since expired. If you have that
     /// result, it stands.
-    #[serde(default, with = "OptionalSince::<4>")]
+    #[serde(default)]
+    #[cfg_attr(feature = "internal", serde(with = "crate::format::OptionalSince::<4>"))]
+    #[cfg_attr(feature = "internal", schemars(with = "bool"))]
     pub may_have_had_result: bool,
 }
 
 /// Why a match was cut off.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum CutOffReason {
     /// An operator gave up disks that may have held later turns.

@@ -6,6 +6,7 @@ use std::str::FromStr;
 
 macro_rules! number {
     ($(#[$doc:meta])* $name:ident($int:ty)) => {
+        #[cfg_attr(feature = "internal", derive(schemars::JsonSchema), schemars(inline))]
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(Serialize, Deserialize)]
@@ -30,6 +31,8 @@ macro_rules! bytes {
     ($(#[$doc:meta])* $name:ident($len:literal)) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[cfg_attr(feature = "internal", derive(schemars::JsonSchema), schemars(with = "String"))]
+        #[cfg_attr(feature = "internal", schemars(extend("pattern" = format!("^[0-9a-f]{{{}}}$", 2 * $len))))]
         pub struct $name(pub [u8; $len]);
 
         impl fmt::Display for $name {
@@ -72,6 +75,7 @@ macro_rules! bytes {
 
 number! {
     /// The id of a host or gateway. It is unique in the cluster, and never 0.
+    #[cfg_attr(feature = "internal", schemars(extend("minimum" = 1)))]
     NodeId(u32)
 }
 number! {
@@ -80,6 +84,7 @@ number! {
 }
 number! {
     /// A player's place in a match, from 0.
+    #[cfg_attr(feature = "internal", schemars(extend("maximum" = crate::limits::SEATS_MAX - 1)))]
     Seat(u8)
 }
 number! {

@@ -1,6 +1,7 @@
 //! What an edge measures of a *line*: the path between it and one player.
 
 use crate::{CellId, NodeId};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use std::time::Duration;
 pub const SAMPLE_EVERY: Duration = Duration::from_secs(5);
 
 /// What carries a client's connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Transport {
     Udp,

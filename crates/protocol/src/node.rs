@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 /// The addresses of a host or a gateway, and the machine and zone that it would fail with.
 #[cfg(feature = "internal")]
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 pub struct NodeInfo {
     /// The node's id.
     pub id: NodeId,
@@ -33,6 +34,7 @@ impl NodeInfo {
 
 /// Where clients reach one edge. An address is `None` if the edge does not offer that transport.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 pub struct EdgeAddress {
     /// The node that the edge runs on.
     pub node: NodeId,

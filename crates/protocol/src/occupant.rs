@@ -4,17 +4,19 @@ use crate::{MatchResult, Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
 
 /// One of the players who have had a seat.
-///
-/// The order of the fields is part of a replay's layout.
+// The order of the fields is part of a replay's layout.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 #[serde(default)]
 pub struct Occupant {
     /// The backend's id for the player, if it gave one.
+    #[cfg_attr(feature = "internal", schemars(transform = crate::api::schema::player_id))]
     pub player: Option<String>,
     /// The first turn in which the seat was this player's, or `None` if the match was created so. The
     /// seat is the next occupant's from that one's `from_turn`.
     pub from_turn: Option<TurnNumber>,
-    /// How the player came to lose the seat, or `None` for the last occupant.
+    /// How the player came to lose the seat, or `None` for the last occupant, unless it had gone before a removal
+    /// dropped its outcome.
     pub exit: Option<Exit>,
     /// Whether the player was a no-show.
     pub no_show: bool,
@@ -22,6 +24,7 @@ pub struct Occupant {
 
 /// How a player came to lose its seat to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Exit {
     /// It left.

@@ -11,8 +11,9 @@ pub const PART_NAME_BYTES_MAX: usize = 64;
 
 /// One part of a game's state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 pub struct Part {
-    /// The game's name for it. It comes from a player, so it may be any text.
+    /// The game's name for it. It comes from a player, so it may be any text of up to 64 bytes.
     pub name: String,
     /// The game's hash of it.
     pub hash: StateHash,

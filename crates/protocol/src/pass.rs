@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 /// Everything that a game client needs in order to join a match. The matchmaker hands it to the
 /// client unchanged.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 pub struct Pass {
     /// The match that the pass is for.
     pub match_id: MatchId,

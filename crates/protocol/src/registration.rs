@@ -8,6 +8,7 @@ use crate::format::{OptionalSince, Since};
 use crate::ledger::{Ledger, LedgerEntry, SeatChange};
 use crate::limits::OUTCOME_BYTES_MAX;
 use crate::{MatchSpec, Occupant, Outcome, Seat, SeatSet, TurnNumber};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -54,7 +55,7 @@ pub struct InheritedSeat {
 }
 
 /// How a match treats players who do not come, do not stay or do not finish.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
     /// Whether the match ends at `start_timeout_s` if a seat is missing, instead of starting.
@@ -67,9 +68,11 @@ pub struct Policy {
     // It saves a player's position while it reconnects: a rule, with no gain to measure. Off by
     // default, since everyone then waits for one slow machine, and a loser can use it to delay the
     // end. Turn it on for ranked play (journal/season.md, journal/endings.md).
+    #[schemars(range(max = TIMEOUT_S_MAX))]
     pub disconnect_pause_s: u32,
     /// How long the match goes on, pauses apart, for seats that play on after others have given an
     /// outcome. `docs/season.md` says how many must have.
+    #[schemars(range(min = 1, max = TIMEOUT_S_MAX))]
     pub finish_timeout_s: u32,
 }
 

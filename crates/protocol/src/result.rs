@@ -8,9 +8,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// What a match's status, the results feed and a replay say about how the match went.
 ///
-/// The order of the fields is part of a replay's layout. The times are seconds since 1970, by the
-/// clock of the host that led the match at that moment.
+/// The times are seconds since 1970, by the clock of the host that led the match at that moment.
+// The order of the fields is part of a replay's layout.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 #[serde(default)]
 pub struct MatchResult {
     /// Whether the seats say the same. It is `None` until the match has ended.
@@ -27,9 +28,11 @@ pub struct MatchResult {
 
 /// One seat's part of a [`MatchResult`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 #[serde(default)]
 pub struct SeatResult {
     /// The backend's id for the seat's player, if it gave one.
+    #[cfg_attr(feature = "internal", schemars(transform = crate::api::schema::player_id))]
     pub player: Option<String>,
     /// Whether the match has started, and the seat's player has had time to come and has never been in play.
     pub no_show: bool,
@@ -46,15 +49,18 @@ pub struct SeatResult {
     pub turns_at_outcome: Option<TurnNumber>,
     /// Whether the seat has no player until the backend assigns one.
     #[serde(with = "crate::occupant::added")]
+    #[cfg_attr(feature = "internal", schemars(with = "bool"))]
     pub open: bool,
     /// If the seat has been assigned or has had a substitute, everybody who has had it, in order. The
     /// other fields are about the last of them, unless the seat is open.
     #[serde(with = "crate::occupant::added")]
+    #[cfg_attr(feature = "internal", schemars(with = "Vec<Occupant>"))]
     pub occupants: Vec<Occupant>,
 }
 
-/// What a referee needs to know about a match, and can see in neither its turns nor its result.
+/// What a referee needs to know about a match, and can see in neither its turns nor its result. A replay of version 2 has it too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 #[serde(default)]
 pub struct Remarks {
     /// For each occupant whose seat was reissued, that seat and how many turns the match had when it last
@@ -62,14 +68,17 @@ pub struct Remarks {
     pub reissued_at: Vec<(Seat, TurnNumber)>,
     /// Once the match has ended, the snapshots that a player may have loaded on others' word alone.
     #[serde(with = "crate::occupant::added")]
+    #[cfg_attr(feature = "internal", schemars(with = "Vec<WonSnapshot>"))]
     pub snapshots: Vec<WonSnapshot>,
     /// What is kept of those for which that list had no room.
     #[cfg_attr(feature = "internal", serde(with = "crate::format::OptionalSince::<4>"))]
+    #[cfg_attr(feature = "internal", schemars(with = "Option<Box<crate::UnlistedSnapshots>>"))]
     pub unlisted: Option<Box<crate::UnlistedSnapshots>>,
 }
 
 /// A snapshot that has won its vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 pub struct WonSnapshot {
     /// It is the state after this turn.
     pub turn: TurnNumber,
@@ -80,11 +89,13 @@ pub struct WonSnapshot {
     /// The digest of its bytes, which may be false though its hash is true. Older servers kept none.
     #[serde(default)]
     #[cfg_attr(feature = "internal", serde(with = "crate::format::OptionalSince::<3>"))]
+    #[cfg_attr(feature = "internal", schemars(with = "Option<crate::Digest>"))]
     pub digest: Option<crate::Digest>,
 }
 
 /// Whether the seats of an ended match say the same. If several apply, the first one counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Agreement {
     /// Two seats that played gave different outcomes or final hashes. Or, with no no-show, a seat was outvoted or
@@ -104,6 +115,8 @@ pub enum Agreement {
 /// The server only compares outcomes, so every honest player must produce the same bytes: "seat 1
 /// won", and not "I won". It is a hexadecimal string in JSON.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
+#[cfg_attr(feature = "internal", schemars(with = "String", extend("pattern" = "^([0-9a-f]{2})*$")))]
 pub struct Outcome(pub Vec<u8>);
 
 impl Serialize for Outcome {

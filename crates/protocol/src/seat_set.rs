@@ -14,8 +14,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use std::fmt;
 use std::ops::{BitAnd, BitOr, Sub};
 
-/// A set of a match's seats.
+/// A set of a match's seats. In JSON it is a number in which bit n is seat n, or a list if a seat above 7 is among them.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
+#[cfg_attr(feature = "internal", schemars(with = "crate::api::schema::SeatsInJson"))]
 pub struct SeatSet([u64; 4]);
 
 impl SeatSet {

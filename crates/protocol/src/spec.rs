@@ -12,14 +12,17 @@ const MATCH_BYTES_PER_S: u32 = 512 << 10;
 
 /// A match's settings, fixed when it is created.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
+#[cfg_attr(feature = "internal", schemars(default, transform = MatchSpec::add_limits))]
 pub struct MatchSpec {
     /// How many players the match has.
     pub seats: u8,
     /// How many turns close each second.
     pub turn_hz: u8,
-    /// The seed for the game's random numbers.
+    /// The seed for the game's random numbers. It has 64 bits, and JavaScript's `JSON.parse` rounds those above 2^53. A
+    /// request that gives none gets a random one below 2^53.
     pub seed: u64,
-    /// The game's own description of the match. The server only passes it on.
+    /// The game's own description of the match. The server only passes it on. Its limit counts bytes of UTF-8.
     pub setup: String,
     /// How many turns behind the players the spectators are kept.
     // It keeps a spectator from passing live news to a player: a rule, with no gain to measure. Off
@@ -32,7 +35,8 @@ pub struct MatchSpec {
     pub snapshot_every_turns: u32,
     /// The largest game state that can be a snapshot.
     pub snapshot_bytes_max: u32,
-    /// The rate at which a seat's inputs go into turns. Inputs beyond that rate wait, in order.
+    /// The rate at which a seat's inputs go into turns. Inputs beyond that rate wait, in order. The default is 16,384, or
+    /// 524,288 divided by `seats` if that is less.
     pub seat_bytes_per_s: u32,
     /// The match starts this long after it was created, even if someone is missing.
     pub start_timeout_s: u32,
@@ -117,10 +121,10 @@ impl MatchSpec {
         self.seats.max(SMALL_MATCH_SEATS).into()
     }
 
-    /// Checks that every setting is within its limits.
-    pub fn check(&self) -> Result<(), SpecError> {
+    /// Each setting that has limits, with its value and its least and greatest ones.
+    fn bounds(&self) -> [(&'static str, u64, u64, u64); 11] {
         const DAY_S: u64 = 86_400;
-        let bounds = [
+        [
             ("seats", self.seats.into(), SEATS_MIN.into(), SEATS_MAX.into()),
             ("turn_hz", self.turn_hz.into(), 1, TURN_HZ_MAX.into()),
             ("setup's length", self.setup.len() as u64, 0, SETUP_BYTES_MAX as u64),
@@ -133,8 +137,37 @@ impl MatchSpec {
             ("drop_after_s", self.drop_after_s.into(), 1, DAY_S),
             ("abandon_after_s", self.abandon_after_s.into(), 1, DAY_S),
             ("pause_limit_s", self.pause_limit_s.into(), 0, DAY_S),
-        ];
-        match bounds.into_iter().find(|(_, value, min, max)| !(min..=max).contains(&value)) {
+        ]
+    }
+
+    /// Puts those limits in the API's schema, and takes out the defaults that depend on the request.
+    #[cfg(feature = "internal")]
+    fn add_limits(schema: &mut schemars::Schema) {
+        let Some(fields) = schema.get_mut("properties") else { return };
+        for (name, _, min, max) in MatchSpec::default().bounds() {
+            match name.strip_suffix("'s length") {
+                Some(text) => fields[text]["maxLength"] = max.into(),
+                None => {
+                    (fields[name]["minimum"], fields[name]["maximum"]) = (min.into(), max.into())
+                }
+            }
+        }
+        fields["build"]["pattern"] = format!("^[A-Za-z0-9._+-]{{1,{BUILD_BYTES_MAX}}}$").into();
+        fields["seat_bytes_per_s"].as_object_mut().map(|field| field.remove("default"));
+        // OpenAPI has no unsigned integer. A client that took every seed for a signed one could not read the largest.
+        let seed = schemars::json_schema!({
+            "description": fields["seed"]["description"],
+            "anyOf": [
+                { "type": "integer", "format": "int64", "minimum": 0 },
+                { "type": "number", "format": "double", "minimum": 1u64 << 63, "multipleOf": 1 },
+            ],
+        });
+        fields["seed"] = seed.into();
+    }
+
+    /// Checks that every setting is within its limits.
+    pub fn check(&self) -> Result<(), SpecError> {
+        match self.bounds().into_iter().find(|(_, value, min, max)| !(min..=max).contains(&value)) {
             Some((field, value, min, max)) => {
                 Err(SpecError(Problem::Range { field, value, min, max }))
             }

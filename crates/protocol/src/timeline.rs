@@ -2,10 +2,12 @@
 
 use crate::line::Transport;
 use crate::{CellId, NodeId, Seat, TurnNumber};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// A match's timeline. Its times are milliseconds since 1970, by the clock of the host that led at that moment.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[schemars(rename = "Timeline")]
 pub struct TimelineReport {
     /// Null unless the match is standing still now.
     pub standing_since_unix_ms: Option<u64>,
@@ -20,7 +22,7 @@ pub struct TimelineReport {
 }
 
 /// One kind of trouble, of the whole match or of one player. If it happened more than once, this describes the worst time.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Finding {
     pub kind: FindingKind,
     pub blame: Blame,
@@ -33,6 +35,7 @@ pub struct Finding {
     /// Null if it has not ended.
     pub until_unix_ms: Option<u64>,
     /// How often it happened, at least.
+    #[schemars(range(min = 1))]
     pub times: u32,
     /// About how long it kept players waiting, in all.
     pub cost_ms: u64,
@@ -45,6 +48,7 @@ pub struct Finding {
     /// Whether the match paused to wait for the player.
     pub paused: bool,
     /// The share of its packets that the player's line lost, if that was 1% or more.
+    #[schemars(range(min = 0))]
     pub loss_percent: Option<f64>,
     /// The player's round trip, if it was unusually long.
     pub round_trip_ms: Option<u32>,
@@ -53,7 +57,9 @@ pub struct Finding {
 }
 
 /// What a [`Finding`] is about. Later releases may add kinds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum FindingKind {
     /// The match is waiting for a turn now, because its hosts cannot save any.
@@ -90,19 +96,24 @@ pub enum FindingKind {
 }
 
 /// Where the trouble of a [`Finding`] arose.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Blame {
+    /// In the match's hosts or the player's edge.
     #[default]
     Servers,
+    /// On the path between the edge and the player.
     Line,
+    /// In the player's game or device.
     Device,
     /// On the player's side. The servers cannot tell whether it was the line or the device.
     Player,
 }
 
 /// A wait of the whole match for this turn.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct RoomStall {
     pub turn: TurnNumber,
     pub from_unix_ms: u64,
@@ -110,7 +121,7 @@ pub struct RoomStall {
 }
 
 /// A host began to lead the match.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Leadership {
     pub node: NodeId,
     pub from_unix_ms: u64,
@@ -119,7 +130,7 @@ pub struct Leadership {
 }
 
 /// How one seat has done, under all of its players.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct SeatTimeline {
     /// The ids of those who have had the seat, in order.
     pub players: Vec<String>,
@@ -143,8 +154,9 @@ pub struct SeatTimeline {
 }
 
 /// One of a seat's connections.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SeatConnection {
+    /// Who had the seat at the time, if that is known.
     pub player: Option<String>,
     pub cell: CellId,
     pub edge: NodeId,
@@ -155,8 +167,9 @@ pub struct SeatConnection {
 }
 
 /// One player's wait for this turn.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SeatStall {
+    /// Who had the seat at the time, if that is known.
     pub player: Option<String>,
     pub turn: TurnNumber,
     pub from_unix_ms: u64,
@@ -168,7 +181,9 @@ pub struct SeatStall {
 }
 
 /// Where a seat's stall arose.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
     /// The whole match waited, or its leader did.
@@ -180,12 +195,13 @@ pub enum Cause {
 }
 
 /// A seat's measurements over some time. Those of its line are null if it was not connected.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct SeatSpan {
     pub from_unix_ms: u64,
     pub until_unix_ms: u64,
     pub round_trip_ms: Option<u32>,
     pub round_trip_max_ms: Option<u16>,
+    #[schemars(range(min = 0))]
     pub loss_percent: Option<f64>,
     pub lag_max_turns: u16,
     pub stalls: u16,

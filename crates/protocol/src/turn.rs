@@ -122,6 +122,7 @@ mod only_in_json {
 
 /// A turn after which the seats reported different hashes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 pub struct Divergence {
     /// That turn.
     pub turn: TurnNumber,
@@ -212,6 +213,7 @@ fn take_wide_event(items: &mut &[u8]) -> Result<Event, Malformed> {
 
 /// Why a match ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum EndReason {
     /// The matchmaker ended it.

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// Checksums of some snapshots. They show a referee whether any was forged, though not which.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "internal", derive(schemars::JsonSchema))]
 pub struct UnlistedSnapshots {
     /// Their turns, in the order of the checksums. Each run is its first turn, the step between two, and how many it has.
     pub runs: Vec<(TurnNumber, u32, u32)>,

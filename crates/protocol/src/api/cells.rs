@@ -1,18 +1,19 @@
 //! The answer to `GET /v1/cells`.
 
 use crate::CellId;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// Every cell that is not retired.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Cells {
     /// The cells, in order.
     pub cells: Vec<CellSummary>,
 }
 
 /// One cell's health and room.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct CellSummary {
     /// The cell's number.
     pub cell: CellId,
@@ -37,7 +38,7 @@ pub struct CellSummary {
 }
 
 /// What a cell carries, and what more it would admit.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct CellLoad {
     /// The matches on its replicas.
     pub matches: u64,
@@ -48,5 +49,7 @@ pub struct CellLoad {
     /// How many more its edges and processors have room for, at the default rate of turns.
     pub seats_free: Option<u64>,
     /// The share of its scarcest processor time that would be in use without its largest machine or zone.
+    /// It is the metric `ironfield_cell_busy_ratio`. New matches stop at 0.8.
+    #[schemars(range(min = 0))]
     pub busy_ratio: f64,
 }

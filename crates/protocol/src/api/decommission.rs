@@ -1,9 +1,10 @@
 //! How far a host's decommissioning has come.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// The answer to `POST` and `GET /v1/nodes/{id}/decommission`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Decommission {
     /// Where the host stands.
     pub state: DecommissionState,
@@ -12,7 +13,7 @@ pub struct Decommission {
 }
 
 /// The state of a [`Decommission`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum DecommissionState {
     /// Nobody has asked for it, or that has been taken back.

@@ -3,11 +3,12 @@
 use crate::parts::Part;
 use crate::turn::Divergence;
 use crate::{Digest, MatchResult, Seat, SeatSet, StateHash, TurnNumber};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
 /// A divergence of which the room collects evidence: each side's parts, and each side's state.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Postmortem {
     /// The turn after which the hashes differed. The parts are of this turn.
     pub turn: TurnNumber,
@@ -18,7 +19,7 @@ pub struct Postmortem {
 }
 
 /// The seats that gave one hash in a divergence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Side {
     /// That hash.
     pub hash: StateHash,
@@ -44,7 +45,7 @@ impl Side {
 }
 
 /// The player who sent a seat's hash.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Sender {
     /// The seat.
     pub seat: Seat,
@@ -53,7 +54,7 @@ pub struct Sender {
 }
 
 /// Who sent the seats' first hashes for a flagged turn. The sender of a seat that is in neither list is not known.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct FlagSenders {
     /// The turn after which the hashes differed.
     pub turn: TurnNumber,
@@ -81,7 +82,7 @@ impl FlagSenders {
 }
 
 /// A side's parts.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SideParts {
     /// The seats that gave exactly these. No other list had more.
     pub seats: SeatSet,
@@ -90,7 +91,7 @@ pub struct SideParts {
 }
 
 /// A side's state, which can be downloaded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SideState {
     /// The seats of the side that had vouched for it when it was archived.
     pub seats: SeatSet,
@@ -103,7 +104,7 @@ pub struct SideState {
 }
 
 /// One side of a [`DivergenceReport`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SideReport {
     /// The side's hash.
     pub hash: StateHash,
@@ -119,7 +120,7 @@ pub struct SideReport {
 }
 
 /// The answer to `GET /v1/matches/{id}/divergences/{turn}`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct DivergenceReport {
     /// The turn after which the hashes differed.
     pub turn: TurnNumber,

@@ -21,7 +21,10 @@ use std::cell::Cell;
 use std::fmt;
 
 /// The number of a format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, schemars::JsonSchema,
+)]
+#[schemars(inline, extend("minimum" = 1))]
 pub struct Format(pub u8);
 
 /// The number of [`Format::REHEARSAL`], for use as a const parameter.

@@ -26,7 +26,7 @@ fn every_byte_arrives_once_and_in_order_whatever_the_path_and_the_reader_do() {
             packet_max: None,
         };
         let mut wire = connected(path, seed);
-        let (mut up, mut down) = (Vec::new(), Vec::new());
+        let (mut up, mut down) = (Vec::<u8>::new(), Vec::new());
         for _ in 0..40 {
             let bits = random.u32(0..17);
             let bytes = wire.noise(random.usize(..1 << bits));

@@ -12,6 +12,9 @@ export const BLAMES: Record<Blame, string> = {
   player: "Player's side",
 };
 
+/** After a quicker failover the next turn is on time, and only connections were lost. */
+const FREEZE_MS_MIN = 250;
+
 const NOT_OURS = "The servers saw no fault of their own.";
 
 /** Such as "for 2.0 s at 18:40:02, and at least 3 more times". */
@@ -40,7 +43,8 @@ function absence(who: string, it: Finding): string {
 
 export function inWords(it: Finding): string {
   const who = it.player === null ? `Seat ${it.seat}` : `${it.player} (seat ${it.seat})`;
-  const froze = `The whole match froze ${extent(it)}.`;
+  const isBrief = it.until_unix_ms! - it.from_unix_ms! < FREEZE_MS_MIN;
+  const froze = `${isBrief ? "Players were interrupted" : "The whole match froze"} ${extent(it)}.`;
   const waited = `${who} waited ${extent(it)}.`;
   switch (it.kind) {
     case "standing_still":

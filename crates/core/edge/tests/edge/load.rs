@@ -169,7 +169,7 @@ fn clients_that_have_hung_up_are_read_after_the_turns_of_the_others() {
     rig.save_empty(1);
     // A write to the leaver would fail, and its socket would be closed with its last words unread.
     assert_eq!(served(&mut rig, 4), [stayer, leaver]);
-    assert_eq!(rig.clients[leaver].turns(), []);
+    assert_eq!(rig.clients[leaver].turns(), [0u32; 0]);
 }
 
 /// An edge that needs a task for each player, so that a slice of one task leaves turns unwritten.

@@ -20,7 +20,7 @@ fn the_delay_holds_whatever_is_asked_for_until_the_match_ends() {
     rig.wait_ms(200);
     assert_eq!(rig.clients[player].turns(), run(251..310));
     assert_eq!(viewers.map(|v| rig.clients[v].turns()), [run(0..210), vec![], run(0..210)]);
-    assert_eq!(rig.clients[viewers[2]].snapshot(), []);
+    assert_eq!(rig.clients[viewers[2]].snapshot(), [0u8; 0]);
 
     rig.save(|turn| turn.event(Event::Ended { hashes: Vec::new() }));
     rig.wait_ms(300);

@@ -23,8 +23,7 @@ pub struct CallId(pub u64);
 
 /// The most bytes of framed turns in one `Preload`, unless it holds a single turn.
 pub const PRELOAD_BYTES_MAX: usize = 128 * 1024;
-/// The size limit of a match's label.
-pub const LABEL_BYTES_MAX: usize = 128;
+pub use ironfield_protocol::api::LABEL_BYTES_MAX;
 
 /// How far back [`GroupView::recent_elections`] looks.
 pub const RECENT_ELECTIONS: Duration = Duration::from_secs(30);

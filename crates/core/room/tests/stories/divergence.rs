@@ -322,7 +322,7 @@ fn a_seat_that_has_left_is_heard_only_about_the_turns_that_it_played() {
     table.report(2, 40, WRONG);
     table.report(2, 60, WRONG);
     table.run_through(80);
-    assert_eq!(table.flagged(), []);
+    assert_eq!(table.flagged(), [0u32; 0]);
     table.report(2, 10, WRONG);
     table.run(1);
     assert_eq!(table.flagged(), [10]);
@@ -335,7 +335,7 @@ fn a_seat_that_leaves_takes_its_guesses_about_later_turns_with_it() {
     table.report(2, 40, WRONG);
     table.act(2, Action::Leave);
     table.run_through(80);
-    assert_eq!(table.flagged(), []);
+    assert_eq!(table.flagged(), [0u32; 0]);
 }
 
 #[test]

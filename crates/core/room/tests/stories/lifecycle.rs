@@ -270,7 +270,7 @@ fn a_seat_that_missed_the_start_joins_only_once_its_new_connection_is_ready() {
     table.run(80);
     table.sequencer.attach(table.now, Seat(1));
     table.run(20);
-    assert_eq!(table.when(|event| matches!(event, Event::Joined { .. })), []);
+    assert_eq!(table.when(|event| matches!(event, Event::Joined { .. })), [0u32; 0]);
 }
 
 #[test]

@@ -357,7 +357,7 @@ fn a_match_waits_for_a_restarted_game_to_load_though_it_has_missed_few_turns() {
         ticks_until(&mut table, true);
         table.sequencer.attach(table.now, Seat(1));
         table.run(10);
-        assert_eq!(table.when(|event| *event == Event::Resumed), [], "it has yet to load");
+        assert_eq!(table.when(|event| *event == Event::Resumed), [0u32; 0], "it has yet to load");
         table.act(1, is_loaded);
         assert_eq!(ticks_until(&mut table, false), 1);
     }

@@ -195,7 +195,7 @@ fn a_match_without_snapshots_gives_parts_alone() {
     let mut table = Table::playing(MatchSpec { snapshot_every_turns: 0, ..spec(2) });
     diverge(&mut table, &[1]);
     assert_eq!(table.asked_for_parts, [(0, 30), (1, 30)]);
-    assert_eq!(table.when(|it| *it == Event::SnapshotDue), []);
+    assert_eq!(table.when(|it| *it == Event::SnapshotDue), [0u32; 0]);
 }
 
 #[test]

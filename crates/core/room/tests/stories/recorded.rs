@@ -55,7 +55,7 @@ fn its_snapshot_votes_stay_open_while_the_players_replay_it() {
     let mut table = resumed();
     for seat in 0..3 {
         table.run(100);
-        assert_eq!(table.room.status().snapshots, []);
+        assert_eq!(table.room.status().snapshots, [0u32; 0]);
         table.sequencer.attach(table.now, Seat(seat));
         (0..=130).for_each(|n| table.report(seat, n * 10, TRUE));
         table.act(seat, Action::Vouch(claim(1200, TRUE, b"state")));

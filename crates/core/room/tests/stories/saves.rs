@@ -312,7 +312,7 @@ fn an_archived_snapshot_is_withdrawn_like_any_other_in_the_parent_and_in_its_for
         table.run(1);
         table.find_snapshot(612);
         assert_eq!((table.found, table.withdrawn), (vec![Some(611), None], vec![611]));
-        assert_eq!(archived(&table.room), []);
+        assert_eq!(archived(&table.room), [0u32; 0]);
     }
 }
 

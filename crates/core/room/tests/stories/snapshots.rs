@@ -98,12 +98,12 @@ fn two_quick_colluders_do_not_beat_two_slower_honest_seats() {
     table.run(29);
     table.fail_over();
     table.run(20);
-    assert_eq!(winners(&table), []);
+    assert_eq!(winners(&table), [0u32; 0]);
     table.seat_everyone();
     vouch(&mut table, &[2], TRUE, STATE);
     table.report(3, 600, TRUE);
     table.run(50);
-    assert_eq!(winners(&table), []);
+    assert_eq!(winners(&table), [0u32; 0]);
 }
 
 #[test]
@@ -237,7 +237,7 @@ fn a_seat_that_reports_its_hash_but_does_not_vouch_counts_against_every_claim() 
     (2..8).for_each(|seat| table.report(seat, 600, TRUE));
     vouch(&mut table, &[0, 1], TRUE, FORGED);
     table.run(50);
-    assert_eq!(winners(&table), []);
+    assert_eq!(winners(&table), [0u32; 0]);
 }
 
 fn reissue(seat: u8, player: &str) -> Order {
@@ -259,7 +259,7 @@ fn a_revoked_pass_backs_no_snapshot() {
         assert_eq!(winners(&table), [600]);
         table.order(order).unwrap();
         table.fail_over();
-        assert_eq!(winners(&table), []);
+        assert_eq!(winners(&table), [0u32; 0]);
     }
 }
 
@@ -285,7 +285,7 @@ fn revoking_an_honest_players_pass_does_not_let_a_forgery_win() {
     vouch(&mut table, &[2, 3], TRUE, STATE);
     table.order(reissue(3, "substitute")).unwrap();
     table.run(50);
-    assert_eq!(winners(&table), []);
+    assert_eq!(winners(&table), [0u32; 0]);
 }
 
 #[test]
@@ -300,7 +300,7 @@ fn a_player_who_is_given_a_second_seat_still_counts_once() {
         table.run_through(turn);
         vouch(&mut table, &[0, 1], 666, FORGED);
         table.run(50);
-        assert_eq!(winners(&table), []);
+        assert_eq!(winners(&table), [0u32; 0]);
     }
     table.order(reissue(0, "substitute")).unwrap();
     table.join(0);
@@ -317,7 +317,7 @@ fn a_silent_seat_gets_three_seconds_and_thirty_turns() {
         table.run_through(600);
         vouch(&mut table, &[0, 1], TRUE, STATE);
         table.run(ample);
-        assert_eq!(winners(&table), []);
+        assert_eq!(winners(&table), [0u32; 0]);
         table.run(1);
         assert_eq!(winners(&table), [600]);
     }
@@ -331,7 +331,7 @@ fn one_seat_counts_once_however_often_it_votes_or_reconnects() {
         vouch(&mut table, &[0], TRUE, STATE);
         table.run(1);
     }
-    assert_eq!(winners(&table), []);
+    assert_eq!(winners(&table), [0u32; 0]);
 }
 
 #[test]
@@ -339,7 +339,7 @@ fn a_seat_that_says_two_things_backs_neither_even_after_the_count() {
     let mut table = uploading(2);
     upload(&mut table, STATE);
     table.run(10);
-    assert_eq!(table.withdrawn, []);
+    assert_eq!(table.withdrawn, [0u32; 0]);
     table.report(1, 600, 666);
     table.run(1);
     assert_eq!(table.withdrawn, [600]);

@@ -53,7 +53,7 @@ fn reports_beyond_the_window_wait_for_a_receipt_and_no_input_overtakes_them() {
     (0..9000).for_each(|turn| rig.session.report(rig.now, turn, 7.into()));
     let seq = rig.send(b"a");
     rig.wait(300);
-    assert_eq!(rig.conns[0].input_seqs(), []);
+    assert_eq!(rig.conns[0].input_seqs(), [0u32; 0]);
     for _ in 0..5 {
         rig.say(0, ServerMessage::Alive);
         rig.wait(100);

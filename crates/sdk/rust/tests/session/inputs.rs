@@ -63,7 +63,7 @@ fn no_input_leaves_while_a_snapshot_could_still_skip_its_turn() {
     rig.close(&[], &[]);
     rig.welcome(0);
     let seq = rig.send(b"a");
-    assert_eq!(rig.conns[0].input_seqs(), []);
+    assert_eq!(rig.conns[0].input_seqs(), [0u32; 0]);
     rig.deliver(0, 0);
     assert_eq!(rig.conns[0].input_seqs(), [seq]);
 }

@@ -72,7 +72,7 @@ fn a_game_is_told_of_a_cut_off_that_kept_no_turn_though_it_gets_no_welcome() {
 #[test]
 fn a_report_rides_on_an_input_but_does_not_wait_long_or_at_the_end() {
     let mut rig = Rig::playing(3);
-    assert_eq!(rig.conns[0].reported_turns(), []);
+    assert_eq!(rig.conns[0].reported_turns(), [0u32; 0]);
     rig.send(b"a");
     assert_eq!(rig.conns[0].reported_turns(), [0]);
     rig.live(0, 14);

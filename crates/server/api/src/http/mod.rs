@@ -12,6 +12,8 @@ mod key_shares;
 mod pace;
 mod public;
 mod readiness;
+#[cfg(test)]
+mod schemas;
 mod scopes;
 mod streams;
 mod tls;

@@ -437,8 +437,18 @@ async fn cluster(State(node): Shared, Query(cell): Query<InCell>) -> Result<Repl
     node.call_cell(cell.or_own(&node), &CheckHealth).await.map(Reply)
 }
 
-async fn this_key(Extension(key): Extension<KeyName>) -> impl IntoResponse {
-    Reply(serde_json::json!({ "name": key.to_string(), "scope": key.scope.to_string() }))
+/// The answer to `GET /v1/key`.
+#[derive(serde::Serialize, schemars::JsonSchema)]
+pub(super) struct Key {
+    /// How audit lines name the key. It is no secret.
+    name: String,
+    /// What the key may do.
+    #[schemars(extend("enum" = Scope::ALL.map(|scope| scope.to_string())))]
+    scope: String,
+}
+
+async fn this_key(Extension(key): Extension<KeyName>) -> Reply<Key> {
+    Reply(Key { name: key.to_string(), scope: key.scope.to_string() })
 }
 
 async fn this_node(State(node): Shared) -> Result<Reply<NodeStatus>> {

@@ -8,20 +8,21 @@ use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_core_host::OrderError;
 use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes, Phase};
+use ironfield_protocol::api::{
+    SPECTATORS_PER_REQUEST_MAX, TICKET_TTL_DEFAULT_S, TICKET_TTL_MAX_S, schema,
+};
 use ironfield_protocol::limits::spectator_packets_per_s;
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::{EdgeAddress, EdgeOrder, MatchId, PassGeneration, Seat, SeatResult};
 use ironfield_server_membership::Stage;
 use ironfield_server_net::clock;
+use schemars::JsonSchema;
 use serde::Deserialize;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Mutex;
 use std::time::Duration;
 use tokio::time::timeout;
 
-const LIFETIME_DEFAULT_S: u32 = 12 * 3600;
-const LIFETIME_MAX_S: u32 = 7 * 24 * 3600;
-const SPECTATORS_PER_REQUEST_MAX: u32 = 1000;
 const CACHES_MAX: usize = 16;
 const CACHE_URL_BYTES_MAX: usize = 1024;
 
@@ -32,10 +33,15 @@ const OVERFLOW_TIMEOUT: Duration = Duration::from_secs(1);
 const AUDIENCES_MAX: usize = 65_536;
 
 /// The body of `POST /v1/matches/{id}/broadcast`.
-#[derive(Default, Deserialize)]
+#[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
+#[schemars(!default)]
 pub struct BroadcastRequest {
+    /// The URLs of the caches in front of the API, best first.
+    #[schemars(length(min = 1, max = CACHES_MAX), inner(length(max = CACHE_URL_BYTES_MAX)))]
     caches: Vec<String>,
+    /// The pass lasts for between three quarters of this many seconds and all of them.
+    #[schemars(transform = schema::ticket_ttl)]
     ticket_ttl_s: Option<u32>,
 }
 
@@ -65,10 +71,10 @@ impl Audiences {
 
 /// Checks the `ticket_ttl_s` of a request, and fills in the default.
 pub fn lifetime(ticket_ttl_s: Option<u32>) -> Result<Duration> {
-    match ticket_ttl_s.unwrap_or(LIFETIME_DEFAULT_S) {
-        seconds @ 1..=LIFETIME_MAX_S => Ok(Duration::from_secs(seconds.into())),
+    match ticket_ttl_s.unwrap_or(TICKET_TTL_DEFAULT_S) {
+        seconds @ 1..=TICKET_TTL_MAX_S => Ok(Duration::from_secs(seconds.into())),
         _ => Err(Error::bad_request(format_args!(
-            "`ticket_ttl_s` must be from 1 to {LIFETIME_MAX_S}"
+            "`ticket_ttl_s` must be from 1 to {TICKET_TTL_MAX_S}"
         ))),
     }
 }

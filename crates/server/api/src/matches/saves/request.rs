@@ -4,23 +4,38 @@ use crate::{Error, Result};
 use ironfield_core_host::NewMatch;
 use ironfield_core_room::Heritage;
 use ironfield_protocol::api::{CreateMatch, MatchStatus};
+use ironfield_protocol::api::{LABEL_BYTES_MAX, schema};
 use ironfield_protocol::registration::{Policy, Registration};
 use ironfield_protocol::{CellId, CutOffReason, Digest, MatchId, MatchSpec, TurnNumber};
+use schemars::JsonSchema;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-#[derive(Default, Deserialize)]
+/// The body of `POST /v1/matches/{id}/fork`. The label, the players and each member of `spec` and `policy` that is left
+/// out are as in the parent.
+#[derive(Default, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ForkRequest {
     /// How many of the parent's turns to keep. By default, all that come before it began to end.
     pub turns: Option<TurnNumber>,
+    /// The `seats`, `turn_hz`, `seed`, `setup` and `build` cannot change.
+    #[schemars(with = "schema::Changes<MatchSpec>")]
     spec: MatchSpec,
+    /// Its limit counts bytes of UTF-8.
+    #[schemars(length(max = LABEL_BYTES_MAX))]
     label: Option<String>,
+    /// An entry for each seat, in order. `None` leaves that seat open.
+    #[schemars(transform = schema::players)]
     players: Option<Vec<Option<String>>>,
+    #[schemars(with = "schema::Changes<Policy>")]
     policy: Policy,
+    /// By default, any open cell of the region that has room.
     cell: Option<CellId>,
+    /// By default, the parent's region, or else that of the node which is asked. It cannot be given with `cell`.
     region: Option<String>,
+    /// For how many seconds the passes can be used to connect.
+    #[schemars(transform = schema::ticket_ttl)]
     pub ticket_ttl_s: Option<u32>,
     /// The body itself, since parsed settings cannot tell one that was left out from its default.
     #[serde(skip)]

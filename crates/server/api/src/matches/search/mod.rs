@@ -16,6 +16,7 @@ use ironfield_core_search::{Findings, Key, Version};
 use ironfield_protocol::CellId;
 use ironfield_protocol::api::{MatchStatus, ProblemCode};
 use rpcs::{ArchivedStatus, Search, SearchCell};
+use schemars::JsonSchema;
 use serde::Serialize;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -32,10 +33,10 @@ const FILL_TIME: Duration = Duration::from_secs(2);
 /// After this long, a cell that has yet to give its hits or their statuses is incomplete. A caller allows 30 s.
 const ANSWER_TIME: Duration = Duration::from_secs(25);
 
-#[derive(Default, Serialize)]
+#[derive(Default, Serialize, JsonSchema)]
 pub struct SearchPage {
     matches: Vec<MatchStatus>,
-    /// The `cursor` of the next page, unless this is the last.
+    /// The `cursor` with which to go on, even after a short page. It is `None` at the end.
     next: Option<String>,
     /// The cells of which some matches may be missing.
     incomplete_cells: BTreeSet<CellId>,
