@@ -24,6 +24,7 @@ from backend import Backend, Room
 from load import start_load
 from machines import HERE, Cell
 from nemesis import Nemesis
+from probes import expect_load
 from record import expect, note, now, say
 from scenarios import SCENARIOS, VARIED
 
@@ -58,13 +59,6 @@ async def within(seconds, promise, text, *tasks):
         task.cancel()
 
 
-async def expect_load(cell, node, matches):
-    """A run proves nothing about load unless the bots are there."""
-    views = await gather(*(cell.http(node, "GET", f"/v1/cluster?cell={number}") for number in cell.cells))
-    clients = sum(it["clients"] for code, view in views if code == 200 for it in view["nodes"])
-    expect("Q24", clients >= 2 * matches, f"{matches} matches of load have {clients} clients")
-
-
 async def play(cell, backend, nemesis, scenario, seed):
     for node in cell.nodes:
         await cell.start(node)
@@ -85,7 +79,7 @@ async def play(cell, backend, nemesis, scenario, seed):
     say("playing, with no faults yet")
     await sleep(4)
     if scenario.load_s:
-        await expect_load(cell, callees[0], scenario.load)
+        await expect_load(cell, callees[0], (3 if scenario.is_strict else 2) * scenario.load)
     await scenario.script(nemesis)
     if scenario.judged:
         return
@@ -122,7 +116,7 @@ async def play(cell, backend, nemesis, scenario, seed):
         45,
         "Q1",
         lambda: "after the last power cut, the API did not answer for every match",
-        backend.spawn(backend.afterwards()),
+        backend.spawn(backend.afterwards(everywhere=40 * scenario.is_strict)),
     )
     problems = await nemesis.complaints(45, ignoring="nothing at all")
     expect("Q1", not problems, f"in the end, health still said: {problems}")
@@ -181,7 +175,7 @@ def record_one(options):
     if scenario.client_lag_ms:
         cell.add_distance(scenario.client_lag_ms)
     cell.spawn("witness", sys.executable, "-B", HERE / "witness.py")
-    note("scenario", name=options.scenario, seed=options.seed, judged=scenario.judged)
+    note("scenario", name=options.scenario, seed=options.seed, judged=scenario.judged, is_strict=scenario.is_strict)
     backend = asyncio.run(conduct(cell, scenario, options.seed, options.control))
     for process in cell.processes.values():
         process.kill()
@@ -256,10 +250,14 @@ def run_one(name, options, aloud):
     )
     verdict = json.loads((folder / "verdict.json").read_text()) if (folder / "verdict.json").exists() else None
     broken = [promise for promise, result in (verdict or {}).items() if result["breaches"]]
-    code = 1 if broken else 2 if code else 0
+    scenario = SCENARIOS[name]
+    owed = [f"P{number}" for number in range(1, 19) if scenario.is_strict and number not in scenario.untried]
+    untried = [promise for promise in owed if verdict and not verdict[promise]["cases"]]
+    code = 1 if broken else 2 if code or untried else 0
     print(
         f"{name}, seed {options.seed}, {time.monotonic() - began:.0f} s: "
         + ("BROKEN: " + " ".join(broken) if broken else "COULD NOT RUN" if code else "held")
+        + (f", and left {' '.join(untried)} untried" if untried else "")
         + (f" ({folder})" if code or options.keep else ""),
         flush=True,
     )
@@ -288,7 +286,7 @@ def main():
     if options.scenario == "doctor":
         options.keep = True
         codes = []
-        for name in ("stale", "seal"):
+        for name in ("stale", "seal", "forks"):
             folder = run_one(name, options, aloud=False)[3]
             codes.append(subprocess.run([sys.executable, "-B", HERE / "doctor.py", folder]).returncode)
             shutil.rmtree(folder)

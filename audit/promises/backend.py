@@ -60,6 +60,8 @@ def brief(status):
     return {
         "seed": status["spec"]["seed"],
         **{k: status[k] for k in ("id", "leader", "replicas", "turns_lost", "room", "result", "held", "cut_off")},
+        **{k: status[k] for k in ("parent", "suspended")},
+        "snapshots": [[it["claim"]["turn"], it["claim"]["hash"]] for it in status["archived_snapshots"]],
     }
 
 
@@ -70,6 +72,7 @@ class Backend:
         self.lives, self.readers = [], []
         self.key_losses = []  # When each loss of disks was over, and the matches whose keys a sound disk had.
         self.speaks_version_2 = False  # whether clients say so
+        self.store_outage = "", 0.0  # the kind and the end of the latest
         self.may_end = asyncio.Event()
         self.may_end.set()
 
@@ -100,11 +103,13 @@ class Backend:
             self.files.setdefault(line["file"], (room, answer))
         elif op == "feed":
             line["events"] = [e for e in map(self.own_event, answer["events"]) if e]
+            line["seals"] = [e["id_prefix"] for e in answer["events"] if e["kind"] == "sealed"]
             line["cut_offs"] = [e["status"]["id"] for e in answer["events"] if e["kind"] == "cut_off"]
         elif op == "list":
             line["listed"] = [[m["label"][6:], m["id"]] for m in answer["matches"] if m["label"].startswith("audit ")]
         elif "spec" in answer.get("status", answer):
             line["status"] = brief(answer.get("status", answer))
+            line |= {"turn": answer["turn"]} if op == "assign" else {}
             room.leader, room.replicas = line["status"]["leader"], line["status"]["replicas"]
             room.touch(*room.replicas)
             if line["status"]["cut_off"]:
@@ -123,7 +128,7 @@ class Backend:
             await sleep(0.1)
 
     def own_event(self, event):
-        label = event.get("status", event)["label"]
+        label = event.get("status", event).get("label", "")
         if label.startswith("audit ") and event["kind"] == "result":
             return {"room": label[6:], "status": brief(event["status"])}
         if label.startswith("audit ") and event["kind"] == "cut_off":
@@ -141,7 +146,7 @@ class Backend:
             or {r.name for r in self.rooms.values() if r.id and r.home() == cell and not r.has_vanished} - heard
         ):
             code, page = await self.insist(
-                "feed", None, "GET", f"/v1/feed?cell={cell}&cut_off=true&cursor={quote(cursor)}", reader=reader
+                "feed", None, "GET", f"/v1/feed?cell={cell}&cut_off=true&sealed=true&cursor={quote(cursor)}", reader=reader
             )
             if code == 200:
                 cursor = page["cursor"]
@@ -232,8 +237,8 @@ class Backend:
             await self.may_end.wait()
             self.lives.append(self.spawn(room.finish(chance) if kind == "ranked" else room.end()))
 
-    async def afterwards(self):
-        """Every match has ended. Asks for all of it once more."""
+    async def afterwards(self, everywhere):
+        """Every match has ended. Asks for all of it once more, and every node for the replays of the first few."""
 
         async def about(room):
             await self.insist("status", room, "GET", room.path)
@@ -241,6 +246,8 @@ class Backend:
                 await self.insist(*room.creation())
             for what in ("replay", "replay", "result"):
                 await self.insist(*room.download(what))
+            if room in rooms[:everywhere]:
+                await gather(*(self.insist(*room.download("replay"), node=node) for node in self.cell.nodes))
 
         rooms = [room for room in self.rooms.values() if room.id]
         await gather(self.follow_feed("fresh"), *(self.each(about, rooms[lane::8]) for lane in range(8)))
@@ -353,7 +360,13 @@ class Room:
     async def order(self, op, path, body=None, **facts):
         return await self.backend.insist(op, self, "POST", self.path + path, body, **facts)
 
-    async def open(self, revocable=None, at_once=1, edges={}, **how):
+    def take_seats(self, answer, revocable=None, edges={}, **how):
+        return [
+            kind(self, ticket, at=edges.get(seat), **how, **({"slow": True} if seat == revocable else {}))
+            for seat, (kind, ticket) in enumerate(zip(self.cast, answer["passes"]))
+        ]
+
+    async def open(self, at_once=1, **how):
         self.opened = now()
         note("room", room=self.name, spec=self.spec, preloaded=self.preloaded)
         write(
@@ -369,10 +382,7 @@ class Room:
         if code == 201:
             self.id, self.passes = answer["status"]["id"], answer["passes"]
             self.path = f"/v1/matches/{self.id}"
-            self.players = [
-                kind(self, ticket, at=edges.get(seat), **how, **({"slow": True} if seat == revocable else {}))
-                for seat, (kind, ticket) in enumerate(zip(self.cast, self.passes))
-            ]
+            self.players = self.take_seats(answer, **how)
             write("start", room=self.name)
         return self
 

@@ -14,6 +14,7 @@ from math import inf
 from pathlib import Path
 
 from cut_checks import LossChecks, is_short_replay, stops_where_replay_does
+from fork_checks import BranchMatch, check_store_outages
 from match_checks import Match, describe, is_done
 
 HERE = Path(__file__).resolve().parent
@@ -107,6 +108,12 @@ TITLES = {
     "Q135": "the backend is heard once",
     "Q136": "a signal reaches only its seats",
     "Q137": "a fork has its parent's turns",
+    "Q138": "no order waits for the store",
+    "Q139": "results follow the store's return",
+    "Q140": "a power cut awaits the store",
+    "Q141": "a fork has its ancestor's seats",
+    "Q142": "a save is true, and is used",
+    "Q143": "a seal is announced",
 }
 TIMING = {"P7": 2000, "P8": 2100, "P10": 250, "P11": 250, "P12": 250, "Q19": 300}  # and what each allows, in ms
 REFUSED_START = re.compile(r"error: cannot (start the host|use the data directory).*Input/output error")
@@ -143,20 +150,24 @@ class Verdict:
         ):
             stalled += max(0, min(stall["until"], until) - max(stall["t"], reached))
             reached = max(reached, stall["until"])
-        is_noise = stalled > 0 and by - stalled <= TIMING[promise]
+        is_explained = stalled > 0 and by - stalled <= TIMING[promise]
+        is_noise = is_explained and not self.of["scenario"][0].get("is_strict")
+        text += f" [a stall of {stalled:.0f} ms explains it]" if is_explained else ""
         self.results[promise]["in stalls" if is_noise else "breaches"].append(text)
 
     def run(self):
         for name, room in self.record.rooms.items():
             loss = LossChecks(self, name, room)
             on_failure = loss.on_failure if loss.has_lost else self.on_failure
-            match = Match(self, name, room, self.audit(room, self.record.faults, on_failure, self.results))
+            kind = BranchMatch if self.by_room[name]["branch"] else Match
+            match = kind(self, name, room, self.audit(room, self.record.faults, on_failure, self.results))
             loss.run(match) if loss.has_lost else match.run()
         for line in self.of["seen"]:
             self.expect(line["promise"], line["holds"], f"{line['text']} (t={line['t']:.0f})")
         self.check_nodes()
         self.check_waits()
         self.check_load()
+        check_store_outages(self)
         judged = self.of["scenario"][0]["judged"] or TITLES
         return {promise: result for promise, result in self.results.items() if promise in judged}
 

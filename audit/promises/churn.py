@@ -39,11 +39,19 @@ async def former_holders_boot_first(nemesis: Nemesis, room: Room, disks: list[st
             await gather(*(ask_about(room, host) for host in former))
         await boot_one_by_one(nemesis, rest)
         await nemesis.heal()
-    await expect_health(cell, "Q1", "former holders booted first")
+    await expect_health(cell, "Q1", "former holders booted first", two_disks_lost=disks.count("kept") < 2)
+
+
+async def fail_a_leader(nemesis: Nemesis, kind: str) -> None:
+    """The one fault here that is held to P8 and P12."""
+    leader = (await nemesis.backend.rooms["colluders"].locate())[0]
+    async with scene(nemesis, f"a {kind} of a leader", leader):
+        await nemesis.harm(kind, leader, 2.6)
 
 
 async def churn(nemesis: Nemesis) -> None:
     cell, backend = nemesis.cell, nemesis.backend
+    await fail_a_leader(nemesis, "power")
     async with scene(nemesis, "staggered boots", *cell.hosts):
         await gather(*map(cell.cut_power, cell.hosts))
         async with outage(backend.live()):
@@ -88,8 +96,9 @@ async def retire_holders(nemesis: Nemesis) -> None:
 
 
 async def large_cell(nemesis: Nemesis) -> None:
+    await fail_a_leader(nemesis, "kill")
     await power_returns_unevenly(nemesis)
     await nemesis.recovery()
     await seal(nemesis, disks_return=bool(nemesis.backend.seed % 2), then_power_fails=True)
-    await expect_health(nemesis.cell, "Q1", "two hosts were accepted as lost")
+    await expect_health(nemesis.cell, "Q1", "two hosts were accepted as lost", two_disks_lost=True)
     await retire_holders(nemesis)

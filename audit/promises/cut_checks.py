@@ -173,6 +173,9 @@ class LossChecks:
             self.expect("Q112", kept >= self.stake["floor"], f"{bye['c']} was told '{bye['detail']}'")
             is_whole = bye["next"] >= kept or bye.get("unwelcomed", False) and was_sealed
             self.expect("Q114", is_whole, f"{bye['c']} had {bye['next']} turns when told '{bye['detail']}'")
+        seals = {it for call in self.verdict.of["call"] for it in call.get("seals", [])}
+        if was_sealed or self.denials and self.stake["reason"] == "sealed":
+            self.expect("Q143", self.id[:16] in seals, f"it is {self.id}, and the feed named only {seals}")
         finals = [call["status"] for call in self.answers if is_final(call["status"])]
         for reader in ("steady", "fresh") if finals and not self.denials else ():
             best = max((rank(status) for who, status in self.feed if who == reader), default=-1)

@@ -178,6 +178,85 @@ DOSES_OF_A_SEAL = [
     ("Q113", end_twice),
     ("Q114", unfeed_cut),
     ("Q114", lambda h, c: first(c, e="bye", room=CUT, why="Ended").update(next=0)),
+    ("Q143", lambda h, c: [line.pop("seals", None) for line in c]),
+]
+
+
+def a_fork(calls):
+    """The first answer about a fork of a fork."""
+    name = first(calls, lambda l: l["parent"] and l["parent"].count(".") > 1, e="branch")["room"]
+    return min((l for l in calls if (l.get("op"), l.get("room"), l.get("code")) == ("create", name, 201)), key=lambda l: l["until"])
+
+
+def rewind_further(_, calls):
+    """A fork that was made just after a change of seats is said to be from just before it."""
+    for line in calls:
+        if line["e"] == "branch" and line["parent"]:
+            line["turns"] -= 1
+
+
+def forget_occupant(_, calls):
+    seats = a_fork(calls)["status"]["result"]["seats"]
+    seats[0]["occupants"] = [{"player": "ghost", "exit": "removed", "from_turn": None}, *seats[0]["occupants"]]
+
+
+def revive_removed(_, calls):
+    for line in calls:
+        for seat in line["status"]["result"]["seats"] if line.get("op") == "create" and "status" in line else []:
+            seat["removed"] = False
+
+
+def welcome_former(_, calls):
+    order = call(calls, "remove", lambda l: "revokes" in l, code=200)
+    welcome = first(calls, e="welcome", room=order["room"], seat=order["seat"], generation=order["revokes"])
+    welcome["asked"] = order["until"] + 1
+
+
+def refuse_newcomer(_, calls):
+    order = call(calls, "reissue", lambda l: "revokes" in l, code=200)
+    who = {"room": order["room"], "c": "newcomer", "seat": order["seat"], "generation": order["revokes"] + 1}
+    calls.append({"e": "bye", "t": order["until"], "why": "BadTicket", "detail": "", "node": 1, **who})
+
+
+def await_store(_, calls):
+    outage = first(calls, e="store outage")
+    first(calls, lambda l: l["t"] > outage["t"], e="call", op="passes")["until"] = outage["until"]
+
+
+def delay_results(_, calls):
+    for line in calls:
+        if line.get("op") == "feed" and line["until"]:
+            line["until"] += 60_000
+
+
+def resume_early(history, calls):
+    seal = first(calls, e="sealed")
+    for line in [seal, *(l for l in history if l["e"] == "outage" and l["t"] == seal["t"])]:
+        line["until"] += 10_000
+
+
+def forge_save(_, calls):
+    call(calls, "save", lambda l: l["code"] == 200 and l["status"]["snapshots"])["status"]["snapshots"][0][1] = "0"
+
+
+def ignore_saves(_, calls):
+    calls[:] = [line for line in calls if line["e"] != "snapshot"]
+
+
+DOSES_OF_FORKS = [
+    ("P19", resume_early),
+    ("Q13", welcome_former),
+    ("Q13", refuse_newcomer),
+    ("Q135", lambda h, c: call(c, "assign", code=200).update(turn=0)),
+    ("Q137", lambda h, c: a_fork(c)["status"]["parent"].update(id="0")),
+    ("Q138", await_store),
+    ("Q139", delay_results),
+    ("Q140", lambda h, c: first(c, e="awaited the store").update(problems=[])),
+    ("Q141", rewind_further),
+    ("Q141", forget_occupant),
+    ("Q141", revive_removed),
+    ("Q142", forge_save),
+    ("Q142", ignore_saves),
 ]
 
 
@@ -192,7 +271,7 @@ def main():
     gc.disable()
     history, calls = (check.lines_of(Path(sys.argv[1], name)) for name in ("history.jsonl", "calls.jsonl"))
     before, missed = broken(history, calls), 0
-    for promises, dose in DOSES_OF_A_SEAL if first(calls, e="scenario")["name"] == "seal" else DOSES:
+    for promises, dose in {"seal": DOSES_OF_A_SEAL, "forks": DOSES_OF_FORKS}.get(first(calls, e="scenario")["name"], DOSES):
         sick = [dict(line) for line in history], copy.deepcopy(calls)
         dose(*sick)
         after = broken(*sick)

@@ -17,6 +17,7 @@ from clients import Client
 from machines import Cell
 from mistakes import stopped_groups
 from nemesis import Nemesis
+from probes import insist
 from record import calls, expect, note, now, say, wait_for
 
 Floors = dict[str, int]
@@ -97,6 +98,10 @@ async def resume(backend: Backend, old: Room) -> None:
     code, file = await backend.insist(*old.download("replay"))
     if not expect("Q114", code == 200, f"the replay of {old.name} got {code} {file}"):
         return
+    _, status = await backend.insist("status", old, "GET", old.path)
+    if (status["cut_off"] or {}).get("reason") == "sealed":
+        code, answer = await insist(backend.cell, "POST", f"{old.path}/fork", {})
+        expect("Q143", code == 400, f"a fork of sealed {old.name} that names no players got {code} {answer}")
     _, spec, turns = wire.read_replay(file)
     if not turns or any("Ending" in dict(turn.events) for turn in turns):
         return
@@ -222,18 +227,23 @@ async def seal(nemesis: Nemesis, disks_return: bool = True, then_power_fails: bo
             safe = results_before(now())
             unsafe = [room for room in backend.rooms.values() if room.name not in safe]
             on_both = [room for room in unsafe if not room.replicas or {a, b} <= set(room.replicas)]
+            doomed = [room for room in on_both if room.replicas and room.name in floors and not room.ending]
             staked = put_at_stake([] if nemesis.is_control else on_both, floors, "sealed", disks_return)
         await sleep(3)
         if not nemesis.is_control:
             for host in (a, b):
                 nemesis.given_up.add(host)
-                while await command(cell, c, f"nodes/{host}/accept-loss") in (None, 503):
+                while (code := await command(cell, c, f"nodes/{host}/accept-loss")) in (None, 503):
                     await sleep(0.5)
+                expect("Q12", code == 200, f"accept-loss of host {host} got {code}")
             await sleep(5)
             await do_as_health_says(nemesis, c, ignoring=r"^(?!.*(stands still|accept-archive|quorum|no leader))")
             await learn_fates(backend, staked, 30)
+            is_told = await wait_for(lambda: all(c.gone for r in doomed if r.has_stopped for c in r.clients), 30)
+            expect("Q114", is_told, "30 s after the seal, some clients had not been told of their cut-off")
             expect("Q112", rooms[0].has_stopped, "a match whose newest turns are on no disk was not cut off")
             spared = [room.name for room in neighbours[::2] if not room.has_stopped]
+            spared += [room.name for room in doomed if not room.ending]
             expect("Q112", not spared, f"{spared} play on in a sealed group")
             if then_power_fails:
                 await gather(*(nemesis.harm("power", host, 0.0) for host in cell.hosts if host not in (a, b)))

@@ -85,6 +85,12 @@ class Cell:
         await self.start(host)
         return host
 
+    async def add_gateway(self, gateway):
+        await asyncio.to_thread(self.install, gateway)
+        self.gateways.append(gateway)
+        self.nodes.append(gateway)
+        await self.start(gateway)
+
     def forget(self, host):
         """It has been removed, so nobody calls it or lists it as a peer."""
         self.hosts.remove(host)
@@ -111,7 +117,7 @@ class Cell:
     def start_store(self):
         (self.memory / "store/bucket").mkdir(parents=True, exist_ok=True)
         flags = [f"--data={self.memory}/store", f"--keys={self.keys}", f"--listen={address(BUCKET)}:{self.bucket_port}"]
-        flags += ["--plaintext", "--access-key=id", "--secret-key=secret"]
+        flags += ["--plaintext", "--access-key=id", "--secret-key=secret"] if self.archive.startswith("s3://") else []
         self.store = self.spawn("store", "nsenter", f"--net=/run/netns/n{BUCKET}", self.binary, "store", *flags)
 
     def objects(self):

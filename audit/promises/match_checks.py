@@ -63,7 +63,10 @@ class Match:
         return any(
             order["seat"] == seat
             and order["until"] < t
-            and (order["op"] == "remove" or generation < order["status"]["result"]["seats"][seat]["pass_generation"])
+            and (
+                generation < order["status"]["result"]["seats"][seat]["pass_generation"]
+                or order["op"] == "remove" and generation <= order.get("revokes", inf)
+            )
             for order in self.revocations
         )
 
@@ -98,8 +101,8 @@ class Match:
             elif op in ("clash", "create"):
                 self.expect("Q4", code == (409 if op == "clash" else 201), lambda: describe(call))
             elif code != 404:
-                too_late = op in ("pause", "resume", "passes", "reissue", "remove") and call["until"] > self.ending_at
-                raced = op == "remove" and len(self.tries(op)) > 1
+                too_late = op in ("pause", "resume", "passes", "reissue", "remove", "save") and call["until"] > self.ending_at
+                raced = op == "remove" and sum(it.get("player") == call.get("player") for it in self.tries(op)) > 1
                 is_due = too_late or raced or self.was_overtaken(call)
                 self.expect("Q12", code == 200 or code == 409 and is_due, lambda: describe(call))
 
@@ -111,7 +114,10 @@ class Match:
         return any(it["t"] > call["until"] and room["turns"] in before for it, room in rooms)
 
     def was_overtaken(self, call):
-        """Whether a pause or a resume was refused for the opposite order, which may have taken effect meanwhile."""
+        """Whether an order was refused for a later or opposite one, which may have taken effect meanwhile."""
+        if "revokes" in call:  # It is a late copy of an order that was answered, and its player has been replaced.
+            orders = [it for it in self.tries("assign", "reissue", "remove") if it["seat"] == call["seat"]]
+            return any(it["revokes"] > call["revokes"] and it["t"] < call["until"] for it in orders)
         opposite = {"pause": "resume", "resume": "pause"}.get(call["op"])
         return "another order came first" in call.get("error", "") and any(
             other["t"] < call["until"] and closed(other) > call["t"] and other["code"] in (200, 503, None)
@@ -177,7 +183,8 @@ class Match:
                 )
             if call["op"] == "reissue":
                 generation = status["result"]["seats"][call["seat"]]["pass_generation"]
-                self.expect("Q13", generation == 1, lambda: f"{describe(call)}, and one key made {generation} reissues")
+                made = generation - call.get("revokes", 0)
+                self.expect("Q13", made == 1, lambda: f"{describe(call)}, and one key made {made} reissues")
             self.expect("P18", not status["turns_lost"], lambda: f"{describe(call)} with turns_lost")
 
     def check_pauses(self):
@@ -247,7 +254,8 @@ class Match:
             if bye["why"] == "NoSuchMatch":
                 self.expect("Q6", bye["t"] > self.ending_at, text)
             elif bye["why"] == "BadTicket":
-                self.expect("Q13" if orders else "Q18", len(orders) > bye["generation"], text)
+                is_due = any(bye["generation"] <= order.get("revokes", 0) for order in orders)
+                self.expect("Q13" if orders else "Q18", is_due, text)
             else:
                 self.expect(
                     "Q18",
@@ -324,7 +332,7 @@ class Match:
                         self.expect("P19", status["room"]["turns"] > top, lambda: f"{describe(call)} from a stale copy")
 
     def check_gaps(self):
-        if self.verdict.of["scenario"][0]["name"] != "one" or self.spec["turn_hz"] != 10 or self.room.pauses:
+        if self.verdict.of["scenario"][0]["name"] not in ("one", "singles") or self.spec["turn_hz"] != 10 or self.room.pauses:
             return
         for fault in self.verdict.of["fault"]:
             for c in self.audit.players if fault["what"] in ("drain", "sigterm", "reboot") else []:

@@ -149,7 +149,7 @@ async def two_old_disks(nemesis: Nemesis) -> None:
         await learn_fates(backend, staked, 30)
         spared = [room.name for room in live if not room.ending]
         expect("Q112", not spared, f"{spared} play on in a sealed group")
-    await expect_health(cell, "Q63", "the commands that it asked for")
+    await expect_health(cell, "Q63", "the commands that it asked for", two_disks_lost=True)
 
 
 async def old_disks(nemesis: Nemesis) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import re
 import subprocess
 from asyncio import gather, sleep
 from collections.abc import AsyncIterator, Iterable
@@ -54,17 +55,29 @@ async def insist(cell: Cell, method: str, path: str, body: Any = None, headers: 
         await sleep(0.05)
 
 
-async def health(cell: Cell, node: int) -> tuple[bool, str]:
-    """Whether `ironfield admin health` exits with 0, and what it prints."""
-    command = [cell.binary, "admin", "health", f"--url=https://{address(node)}:7000", f"--keys={cell.keys}"]
+async def expect_load(cell: Cell, node: int, clients: int) -> None:
+    """A run proves nothing about load unless the bots are there."""
+    views = await gather(*(cell.http(node, "GET", f"/v1/cluster?cell={number}") for number in cell.cells))
+    found = sum(it["clients"] for code, view in views if code == 200 for it in view["nodes"])
+    expect("Q24", found >= clients, f"the load has {found} clients, and not {clients}")
+
+
+async def admin(cell: Cell, node: int, *words: str) -> tuple[bool, str]:
+    """Whether that command of `ironfield admin` exits with 0, and what it prints."""
+    command = [cell.binary, "admin", *words, f"--url=https://{address(node)}:7000", f"--keys={cell.keys}"]
     run = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
     return run.returncode == 0, run.stdout
 
 
-async def expect_health(cell: Cell, promise: str, after: str) -> None:
-    """Returns the moment that `admin health` passes, as an operator's script would."""
+async def expect_health(cell: Cell, promise: str, after: str, two_disks_lost: bool = False) -> None:
+    """Returns the moment that `admin health` passes, as an operator's script would.
+
+    Only after two disks were lost together may that take `accept-damage --untraced`.
+    """
     deadline = now() + 90_000
-    while not (said := await health(cell, random.choice(cell.hosts)))[0] and now() < deadline:
+    while not (said := await admin(cell, random.choice(cell.hosts), "health"))[0] and now() < deadline:
+        if two_disks_lost and re.findall(r" \[(\w+)\]$", said[1], re.MULTILINE) == ["GroupsUntraced"]:
+            await admin(cell, random.choice(cell.hosts), "accept-damage", "--untraced")
         await sleep(0.05)
     expect(promise, said[0], f"90 s after {after}, health said: {said[1][-400:]}")
 

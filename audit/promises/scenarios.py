@@ -14,6 +14,7 @@ from descriptors import descriptors, limit_descriptors
 from disks import full_disks, hung_disk, read_errors, unreadable_log
 from distance import far, lossy, lossy_host, slow_links
 from fleet import fleet, plan_regions, regions
+from forks import forks, use_tls_store
 from losses import backups, given_up, power_cuts, seal, spread_over_zones, zone
 from machines import BUCKET, CLIENTS, HERE, address
 from mistakes import twins, wrong_disks
@@ -29,6 +30,7 @@ from reports import end_after, reports
 from rotation import rotation
 from seats import seats
 from sick_hosts import rot, sick_hosts
+from singles import singles
 from strangers import ODD_MATCHES, strangers
 from transfers import transfers
 from upgrade import start_old, upgrade
@@ -402,9 +404,12 @@ class Scenario(NamedTuple):
     client_lag_ms: int = 0  # the clients' round trip, through delay_line.c
     prepare: Callable = None  # changes the cell before anything is started
     judged: tuple = ()  # If turns are gone from every disk, the cell may stop for good. Only these promises still apply.
+    is_strict: bool = False  # No stall of the machine excuses a late turn, and each of P1 to P18 must be tried,
+    untried: tuple = ()  # but for these numbers.
 
 
 NO_WRONG_ANSWER = "P1", "P2", "P19", "Q2", "Q6", "Q7", "Q111"
+STRICT = dict(load=400, is_strict=True)  # 1,500 players
 SCENARIOS = {
     "one": Scenario(one, 5, 2, 150, matches=LONG | LONG_MATCHES, flags=BRISK[:1] + ("--linger-s=10",)),
     "sick": Scenario(sick, 6, 2, 150, flags=(*BRISK, "--replace-after-s=8")),
@@ -491,12 +496,15 @@ SCENARIOS = {
         flags=(*BRISK, "--replace-after-s=6"),
         hosts_change=True,
     ),
-    "strangers": Scenario(strangers, 5, 1, 120, load=300, flags=BRISK[:1], matches=ODD_MATCHES),
-    "pairs": Scenario(pairs, 5, 1, 65, load=300, flags=BRISK[:1], matches=LONG | LONG_MATCHES, prepare=use_plaintext),
-    "sick-hosts": Scenario(sick_hosts, 3, 1, 60, load=300),
-    "rot": Scenario(rot, 3, 1, 60),
-    "old-disks": Scenario(old_disks, 3, 1, 100),
-    "large-cell": Scenario(large_cell, 7, 1, 100, flags=(*BRISK, "--replace-after-s=600"), hosts_change=True),
-    "churn": Scenario(churn, 7, 1, 80),
+    "singles": Scenario(singles, 5, 0, 130, flags=BRISK[:1], matches=LONG | LONG_MATCHES | ODD_MATCHES, **STRICT),
+    "strangers": Scenario(strangers, 5, 1, 120, flags=BRISK[:1], matches=ODD_MATCHES, untried=(1,), **STRICT),
+    "pairs": Scenario(pairs, 5, 1, 65, flags=BRISK[:1], matches=LONG | LONG_MATCHES, prepare=use_plaintext, **STRICT),
+    # With three hosts, every fault touches every room, which leaves none for P12.
+    "sick-hosts": Scenario(sick_hosts, 3, 1, 60, untried=(12,), **STRICT),
+    "rot": Scenario(rot, 3, 1, 60, untried=(1, 8, 12), **STRICT),
+    "old-disks": Scenario(old_disks, 3, 1, 100, untried=(12,), **STRICT),
+    "large-cell": Scenario(large_cell, 7, 1, 100, flags=(*BRISK, "--replace-after-s=600"), hosts_change=True, **STRICT),
+    "churn": Scenario(churn, 7, 1, 80, **STRICT),
     "seats": Scenario(seats, 5, 1, 90),
+    "forks": Scenario(forks, 5, 1, 240, prepare=use_tls_store),
 }

@@ -10,7 +10,7 @@ from backend import Room
 from clients import Client
 from machines import Cell, address
 from nemesis import Nemesis
-from probes import expect_health, expect_turns, expect_whole, health, outage, scene
+from probes import admin, expect_health, expect_turns, expect_whole, outage, scene
 from record import expect, note, now
 
 NOWHERE = 99  # a party that is not plugged in
@@ -35,7 +35,7 @@ async def fill_a_group(nemesis: Nemesis, name: str, hosts: list[int]) -> Room:
 
 
 async def expect_to_be_named(cell: Cell, sick: int, asked: int) -> None:
-    passes, said = await health(cell, asked)
+    passes, said = await admin(cell, asked, "health")
     expect("Q32", not passes and f"Host {sick} " in said, f"host {sick} is sick, and health said: {said}")
 
 
