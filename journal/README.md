@@ -58,6 +58,7 @@ before the first release.
 | [issued-ids](issued-ids.md) | A group's id shows that its cell issued it, so no silence can deny its matches. |
 | [hold](hold.md) | After a power cut, a room hears its players before it closes a turn. |
 | [witness](witness.md) | A cell's bucket remembers how far each disk had come, and so tells backups from a power cut. |
+| [waiting-for-the-store](waiting-for-the-store.md) | Why matches wait for the store after a power cut, and how a disk shows that its record is too old. |
 | [repair](repair.md) | Damaged logs are reassembled from the pieces on all disks. |
 | [formats](formats.md) | One format number versions all that servers store and send. |
 | [format-floor](format-floor.md) | A build reads every format, and runs only format 3 and later. |

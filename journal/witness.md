@@ -1,5 +1,7 @@
 # The bucket as a witness of each disk's age
 
+[Waiting for the store](waiting-for-the-store.md) has since replaced the timeout of 5 s, and closed most of what is left below.
+
 ## The problem
 
 Hosts tell each other how many batches they have synced, which is their *age*, so a host that comes back on a backup is found out by

@@ -1,6 +1,6 @@
 # A backup passes the marker of a machine that booted on a blank disk
 
-**State:** open, as a part of `backup-passes-for-power-cut`. **Found by:** the simulator's seeds 628760, 735191 and 8300224.
+**State:** fixed by [the record in the store](../waiting-for-the-store.md). **Found by:** the simulator's seeds 628760, 735191 and 8300224.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Seats without links waited for a dead bucket
 
-**State:** open, as `unlinked-seats-await-the-bucket`. **Found by:** an independent test of upgrades.
+**State:** closed: every match now [waits for the store](../waiting-for-the-store.md) after a power cut. **Found by:** an independent test of upgrades.
 
 ## How it showed
 

@@ -80,7 +80,7 @@ pub struct Losses {
     pub are_keys_given_up: bool,
     /// For each match, the segments that were on no disk when a client was last told so.
     segments: BTreeMap<usize, BTreeSet<SegmentId>>,
-    next_orders: Time,
+    pub next_orders: Time,
 }
 
 fn entries(files: &Files) -> BTreeSet<Stored> {

@@ -7,6 +7,7 @@ use std::fmt;
 pub const CALLS_FOR_AN_OPERATOR: &str = "calls for an operator";
 pub const CALLS_FOR_INIT: &str = "calls for init";
 pub const GROUPS_STOPPED: &str = "groups that stopped for accept-damage";
+pub const OVERDUE_ACCEPTED: &str = "overdue records accepted";
 pub const HOLDS: &str = "holds";
 pub const GROUPS_ROLLED_BACK: &str = "groups that went on from unnoticed backups";
 pub const UNNOTICEABLE: &str = "runs that ended at backups that no player could notice";
@@ -21,7 +22,8 @@ pub const LATE_IN_A_FAILOVER: &str = "ms late at most, in a failover";
 pub const LATE_IN_A_RETURN: &str = "ms late at most, in a failover and a return";
 
 /// The keys that are recorded only when something unusual happens, and so are zero if they are missing.
-const ZERO_UNLESS_RECORDED: [&str; 15] = [
+const ZERO_UNLESS_RECORDED: [&str; 16] = [
+    OVERDUE_ACCEPTED,
     GROUPS_STOPPED,
     HOLDS,
     GROUPS_ROLLED_BACK,

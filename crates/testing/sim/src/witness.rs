@@ -1,11 +1,20 @@
 //! The store in which each host records how far its disk has come.
 
 use crate::disk::Disk;
-use crate::sim::World;
+use crate::event_queue::ms;
+use crate::fault::{Fault, Planned, Target};
+use crate::losses::Harm;
+use crate::scenario::Scenario;
+use crate::sim::{Sim, World};
+use crate::tally::OVERDUE_ACCEPTED;
 use bytes::Bytes;
+use fastrand::Rng;
 use ironfield_core_host::inspect::AgeRecord;
-use ironfield_core_host::{Done, StoredRecord};
+use ironfield_core_host::{Done, Overview, RecordWait, StoredRecord};
 use ironfield_protocol::FoundingId;
+use std::time::Duration;
+
+const DUE_WITHIN: Duration = ms(5000);
 
 /// Carries out a host's request, and checks that it records nothing which a power cut could take from its disk.
 pub fn perform(
@@ -14,15 +23,44 @@ pub fn perform(
     disk: &mut Disk,
     world: &mut World,
 ) -> Done {
+    let is_soon_due = world.scenario.config.record_due_within <= DUE_WITHIN;
     if let Some(bytes) = to_store {
         let is_synced = |it: AgeRecord| it.latest.saved.1 <= disk.saved.age_of(it.latest.saved.0);
         let is_true = AgeRecord::decode(&bytes).is_some_and(is_synced);
         world.oracle.expect("witness", is_true, || "a host records more than it has synced");
-        // A write that fails may have landed.
-        if !world.archive_down || world.events.one_in(4) {
+        // A write that fails may have landed. That would keep a record from ever being overdue.
+        if !world.archive_down || !is_soon_due && world.events.one_in(4) {
             disk.age_records.borrow_mut().insert(founding, bytes);
         }
     }
+    world.may_have_overdue_records |= world.archive_down && is_soon_due;
     let bytes = disk.age_records.borrow().get(&founding).cloned().unwrap_or_default();
     Done::Witnessed((!world.archive_down).then_some(StoredRecord { mark: world.store_mark, bytes }))
+}
+
+impl Scenario {
+    /// A long outage of the store, in a cell whose records are overdue after seconds instead of minutes.
+    pub(crate) fn add_outage(&mut self, rng: &mut Rng) {
+        (self.has_a_separate_store, self.config.record_due_within) = (true, DUE_WITHIN);
+        let at = ms(rng.u64(..self.heal_at.as_millis() as u64 / 2));
+        let (lasts, target) = (self.some_time(rng), Target::Machine(0));
+        self.faults.push(Planned { at, lasts, target, fault: Fault::ArchiveDown });
+    }
+}
+
+impl Sim<'_> {
+    /// Gives `accept-archive` if a host's record is overdue, unless several disks may be backups.
+    pub(crate) fn accept_overdue_records(&mut self) {
+        let operator = &self.world.operator;
+        let is_overdue = |it: &&Overview| it.record_wait == Some(RecordWait::Overdue);
+        let is_asked_for = operator.latest_overviews().values().any(is_overdue);
+        let is_harmless =
+            operator.losses.hidden.is_empty() || self.world.scenario.harm == Harm::OneDisk;
+        if is_asked_for && is_harmless && !self.world.archive_down {
+            self.world.oracle.tally.add(OVERDUE_ACCEPTED, 1);
+            self.world.store_mark += 1;
+            // A replica that has stopped surveys again only every five seconds.
+            self.world.operator.losses.next_orders = self.world.events.now + ms(8000);
+        }
+    }
 }

@@ -184,7 +184,7 @@ pub enum Refusal {
     /// The end of the group's log is on no disk. This lasts until a host returns with the missing
     /// piece, or until `AcceptDamage`.
     #[error(
-        "group {0} and its matches have stopped: the latest part of its log may be damaged or gone on every disk that saved it; see `ironfield admin health`"
+        "group {0} and its matches have stopped: the latest part of its log may be damaged or gone on every disk that saved it, or the store cannot show that those disks are current; see `ironfield admin health`"
     )]
     LogLost(GroupId),
     /// No host knows the group, but the cell issued its id, or two disks have forgotten together.

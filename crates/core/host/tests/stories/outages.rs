@@ -3,8 +3,8 @@
 use crate::cell::{Cell, Disk};
 use crate::sealing::seal;
 use crate::witness::*;
-use ironfield_core_host::{Call, RecordWait, Refusal};
-use ironfield_protocol::{MatchId, NodeId};
+use ironfield_core_host::{Call, Order, RecordWait, Refusal};
+use ironfield_protocol::{MatchId, NodeId, PassGeneration, Seat};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -179,6 +179,12 @@ fn a_long_outage_stops_neither_restarts_nor_a_rolling_reboot_nor_a_later_power_c
     HOSTS.into_iter().for_each(|host| cell.restart(host));
     assert_plays_within(&mut cell, 3000);
     create(&mut cell);
+    cell.archive_is_down = true;
+    let (seat, generation) = (Seat(0), PassGeneration(1));
+    let reissue = Order::Reissue { seat, generation, player: None, token: 1 };
+    let other = create(&mut cell);
+    cell.call(cell.raft_leaders(other)[0], Call::Officiate(other, reissue)).unwrap();
+    cell.archive_is_down = false;
     cell.far_from_the_bucket.clear();
     cell.run_ms(6000);
     reboot(&mut cell);
