@@ -62,6 +62,16 @@ test("a referee that only saves other bytes blames nobody, unless its build is t
   assert.deepEqual(dishonest(duel([], [0n, 0n], { snapshots, build: "1" }), "1"), [0]);
 });
 
+test("a referee whose patch shows only after a snapshot blames nobody", () => {
+  const snapshots = [
+    { turn: 0, hash: 0n, seats: [0, 1], digest: blake3(Uint8Array.of(7)) },
+    { turn: 1, hash: 9n, seats: [0, 1], digest: blake3(Uint8Array.of(8)) },
+  ];
+  assert.equal(dishonest(duel([], [9n, 9n], { snapshots })), "matches_no_seat");
+  assert.equal(dishonest(duel([], [9n, 9n], { snapshots, build: "1" }), "1"), "matches_no_seat");
+  assert.equal(dishonest(duel([], [9n], { outcome: true, build: "1" }), "1"), "matches_no_seat");
+});
+
 test("only a referee of the build that a match names rules on it", () => {
   const replay = duel([], [], { outcome: true, build: "1" });
   const rulings = ["1", "2", undefined].map((build) => dishonest(replay, build));

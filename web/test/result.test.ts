@@ -288,3 +288,19 @@ test("a fork makes no quitter of a seat that left after a forgery", () => {
   const forfeits = (turn: number) => ruleOn(items, {}, [{ turn, hash: 9n, seats: [0] }]).forfeits;
   assert.deepEqual([forfeits(0), forfeits(2)], [[0], [0, 1]]);
 });
+
+test("a seat that leaves after liars have outvoted it is no quitter", () => {
+  const outvoted = (hash: bigint) => {
+    return { kind: "diverged", turn: 0, minority: [1], hashes: [{ seat: 1, hash }] };
+  };
+  const [started, left] = [startedWith(0, 1), second("left")];
+  const forfeits = (...items: object[]) => ruleOn(items, {}).forfeits;
+  assert.deepEqual(forfeits(started, outvoted(0n), left), []);
+  assert.deepEqual(forfeits(started, left, outvoted(0n)), [1]);
+  assert.deepEqual(forfeits(started, outvoted(0n), left, started), []);
+  assert.deepEqual(forfeits(started, outvoted(7n), left, started), [1]);
+  assert.deepEqual(forfeits(started, outvoted(0n), second("assigned"), started, left), [1]);
+  const occupants = [occupant(null, "left"), occupant(3, null)];
+  const backfill = [started, outvoted(0n), left, second("assigned")];
+  assert.deepEqual(ruleOn(backfill, { occupants }).both, [[false], []]);
+});

@@ -12,6 +12,7 @@ interface Absences {
    * come back, so the match that goes on from that log always goes on without it.
    *
    * One that went after a forgery is no quitter either, since its game may have shown the match to be over.
+   * Nor is one that left after liars had outvoted it, since they can have a host make it leave.
    * Nor is a substitute that has not had its time to come.
    */
   quitters: Set<number>;
@@ -41,11 +42,13 @@ export function formerOccupant(
   return occupants.find((_, at) => turn < (occupants[at + 1]?.fromTurn ?? 0));
 }
 
+/** `trueHashes` has the true hash of each turn that a flag is about. */
 export function findAbsences(
   spec: MatchSpec,
   turns: Turn[],
   result: MatchResult,
   forgedAt: number,
+  trueHashes: Map<number, bigint>,
 ): Absences {
   const [quitters, excused, unrelieved] = [
     new Set<number>(),
@@ -55,6 +58,8 @@ export function findAbsences(
   const replaced = new Map<Occupant, number>();
   let [playing, goneAt, ending] = [new Set<number>(), new Map<number, number>(), 0];
   const droppedAt = new Map<number, number>();
+  /** The seats that a flag has outvoted though their hash was true, and those that then left. */
+  const [outvoted, drivenOut] = [new Set<number>(), new Set<number>()];
   /** The last turn with an input of each seat, or that put it in play. */
   const seenAt = new Map<number, number>();
   const [played, left, leftBeforeStart] = [new Set<number>(), new Set<number>(), new Set<number>()];
@@ -89,15 +94,21 @@ export function findAbsences(
       if (item.kind === "input") seenAt.set(item.seat, number);
       else if (item.kind === "started") {
         for (const [seat, gone] of goneAt) {
-          if (left.has(seat) && gone <= forgedAt) leftBeforeStart.add(seat);
+          if (left.has(seat) && gone <= forgedAt && !drivenOut.has(seat)) leftBeforeStart.add(seat);
         }
+        outvoted.clear();
         [playing, goneAt] = [new Set(item.present), new Map()];
         for (const seat of played) if (!left.has(seat)) played.delete(seat);
         for (const seat of playing) played.add(seat);
         replaced.clear();
         for (const seat of playing) seenAt.set(seat, number);
       } else if (item.kind === "ending") ending = number;
-      else if (item.kind === "joined") {
+      else if (item.kind === "diverged") {
+        for (const { seat, hash } of item.hashes) {
+          if (hash === trueHashes.get(item.turn) && item.minority?.includes(seat))
+            outvoted.add(seat);
+        }
+      } else if (item.kind === "joined") {
         playing.add(item.seat);
         played.add(item.seat);
         goneAt.delete(item.seat);
@@ -110,14 +121,17 @@ export function findAbsences(
         const former = all[place];
         if (former) {
           const { absentees, isOwn } = blame(item.seat, place, number, former.exit === "left");
-          if (!isOwn) excused.add(former);
+          if (!isOwn || drivenOut.has(item.seat)) excused.add(former);
           for (const player of absentees) unrelieved.add(player);
           for (const player of [...absentees, former]) {
             if (gone !== undefined) replaced.set(player, gone);
           }
         }
-        for (const seats of [goneAt, played, left, leftBeforeStart]) seats.delete(item.seat);
+        for (const seats of [goneAt, played, left, leftBeforeStart, outvoted, drivenOut])
+          seats.delete(item.seat);
       } else if (item.kind === "left" || item.kind === "dropped") {
+        if (item.kind === "left" && playing.has(item.seat) && outvoted.has(item.seat))
+          drivenOut.add(item.seat);
         if (playing.delete(item.seat)) goneAt.set(item.seat, number);
         if (item.kind === "dropped") droppedAt.set(item.seat, number);
         else left.add(item.seat);
@@ -135,7 +149,7 @@ export function findAbsences(
   for (const [seat, { player, occupants = [] }] of result.seats.entries()) {
     const { absentees, isOwn } = blame(seat, occupants.length - 1, ending, left.has(seat));
     for (const absentee of absentees) unrelieved.add(absentee);
-    if (goneAt.has(seat) && isOwn) quitters.add(seat);
+    if (goneAt.has(seat) && isOwn && !drivenOut.has(seat)) quitters.add(seat);
     // Only a log that named its players has said whom an official removed.
     if (leftBeforeStart.has(seat) && player != null) quitters.add(seat);
   }

@@ -276,8 +276,13 @@ function judge<World>(
   const rightAtTheEnd = new Set<number>();
   let [decidedAt, forgedAt] = [Infinity, Infinity];
   const unlisted = remarks?.unlisted && new UnlistedCheck(remarks.unlisted, turns.length);
+  const flagged = new Set(
+    turns.flatMap(({ items }) => items.flatMap((it) => (it.kind === "diverged" ? [it.turn] : []))),
+  );
+  const trueHashes = new Map<number, bigint>();
   for (const turn of turns) {
     game.step(world, turn);
+    if (flagged.has(turn.number)) trueHashes.set(turn.number, game.hash(world));
     unlisted?.note(
       turn.number,
       () => game.hash(world),
@@ -343,6 +348,7 @@ function judge<World>(
     turns,
     result,
     forgedAt,
+    trueHashes,
   );
   // Whoever is away from a suspended match may return to its fork, and that may decide the game.
   const canBeQuit = outcome === null && !isSuspended;

@@ -20,13 +20,19 @@ export class Support {
 
   /**
    * The first turn for which a player is blamed on the referee's word alone. A patch can also change
-   * just how a world is saved, so that needs support too, unless the match `namesBuild`.
+   * just how a world is saved, so that needs support too, unless the match `namesBuild`. Neither the
+   * build nor another seat's word counts against a player whose world may be the true one.
    */
   firstUnsupported(namesBuild: boolean): number | null {
-    const isSupported = ([claim, turn]: [Claim, number]) =>
-      (claim !== "digest" && (this.lastTrue.get("hash") ?? -1) >= turn) ||
-      (claim !== "hash" && (namesBuild || this.lastTrue.has(claim)));
-    const unsupported = [...this.lies.values()].filter((lies) => ![...lies].some(isSupported));
+    const isSupported = (lies: Map<Claim, number>, [claim, turn]: [Claim, number]) => {
+      const hasSameWorld = (this.lastTrue.get("hash") ?? -1) >= turn;
+      const isConfirmed = namesBuild || this.lastTrue.has(claim);
+      if (claim === "digest") return hasSameWorld && isConfirmed;
+      return hasSameWorld || (isConfirmed && !lies.has("hash"));
+    };
+    const unsupported = [...this.lies.values()].filter(
+      (lies) => ![...lies].some((lie) => isSupported(lies, lie)),
+    );
     const turns = unsupported.flatMap((lies) => [...lies.values()]);
     return turns.length > 0 ? Math.min(...turns) : null;
   }

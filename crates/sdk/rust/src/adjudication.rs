@@ -158,8 +158,13 @@ fn judge<G: Game>(
     let (mut spoke, mut mistaken, mut dishonest) = (SeatSet::EMPTY, SeatSet::EMPTY, SeatSet::EMPTY);
     let mut former_liars = BTreeSet::new();
     let mut recovered = SeatSet::EMPTY;
+    let flagged = |event| if let Event::Diverged(flag) = event { Some(flag.turn) } else { None };
+    let flagged =
+        BTreeSet::from_iter(replay.turns().flat_map(|it| it.events().filter_map(flagged)));
+    let mut true_hashes = BTreeMap::new();
     for turn in replay.turns() {
         world.step(&turn);
+        true_hashes.extend(flagged.get(&turn.number()).map(|&it| (it, world.hash())));
         unlisted.iter_mut().for_each(|it| it.note(turn.number(), &world));
         decided = decided.or_else(|| Some((turn.number(), Outcome(outcome_of(&world)?))));
         if let Some(hashes) = reported.get(&turn.number()) {
@@ -199,7 +204,7 @@ fn judge<G: Game>(
     // A game may take any requested `Ending` for its whistle, but a suspension's decides nothing.
     let turns_of_play = ending.map_or(TurnNumber::MAX, |(last, _)| last + u32::from(!is_suspended));
     let in_play = decided.clone().filter(|&(turn, _)| turn < turns_of_play);
-    let absences = Absences::of(replay, result, forged_at);
+    let absences = Absences::of(replay, result, forged_at, &true_hashes);
     // Whoever is away from a suspended match may return to its fork, and that may decide the game.
     let can_be_quit = in_play.is_none() && !is_suspended;
     let (mut absent, mut contenders, mut former_occupants) = (SeatSet::EMPTY, 0, Vec::new());

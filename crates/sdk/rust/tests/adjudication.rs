@@ -528,6 +528,7 @@ fn a_referee_that_matches_no_seat_blames_nobody() {
         ("right only at first", played(8, &[flag(0, &[1, 9])], &[666, 667]), [None; 2], Err(7)),
         ("right later", played(8, &[idle.clone(), flag(1, &[8, 9])], &[8]), [None; 2], Ok(0b11)),
         ("a known liar stays", played(8, &[idle, flag(1, &[9, 2])], &[666]), [None; 2], Ok(0b01)),
+        ("a lie that suits it", played(8, &[], &[666]), [Some(6), Some(5)], Err(4)),
         ("a true outcome", played(8, &[], &[]), [Some(6), Some(5)], Ok(0b01)),
     ];
     for (case, events, outcomes, expected) in cases {
@@ -569,4 +570,55 @@ fn only_a_referee_of_the_build_that_a_match_names_rules_on_it() {
     assert_eq!(newer, "the match needs build clock-1 of the game, and this referee is clock-2");
     let unnamed = adjudicate(&of("clock-1"), |_: &Idle| None);
     assert_eq!(unnamed, Err(AdjudicationError::OtherBuild { needed: "clock-1".into(), own: None }));
+}
+
+#[test]
+fn a_referee_whose_patch_shows_only_after_a_snapshot_blames_nobody() {
+    let won = |turn, state: u8| WonSnapshot {
+        turn,
+        hash: u64::from(state).into(),
+        seats: SeatSet::all(2),
+        digest: Some(Digest::of(&[state])),
+    };
+    for build in [None, Some("clock-2")] {
+        let turns = played(8, &[], &[99, 99]).into_iter().map(|it| vec![it]);
+        let mut replay = replay_of_build(build, turns, [None; 2]);
+        replay
+            .set_remarks(Remarks { snapshots: vec![won(0, 1), won(3, 90)], ..Remarks::default() });
+        assert_eq!(rule(&replay), Err(AdjudicationError::MatchesNoSeat { turn: 3 }));
+    }
+}
+
+/// A host makes a seat leave once the flags that outvote it have filled the match.
+#[test]
+fn a_seat_that_leaves_after_liars_have_outvoted_it_is_no_quitter() {
+    let seat = Seat(1);
+    let started = || Event::Started { present: SeatSet::all(2) };
+    let outvoted = |hash| {
+        let minority = SeatSet::from_iter([seat]);
+        Event::Diverged(Divergence { turn: 0, minority, hashes: hashes(&[9, hash]) })
+    };
+    let (left, assigned) = (|| Event::Left { seat }, || Event::Assigned { seat, data: vec![] });
+    for (case, events, has_quit) in [
+        ("outvoted", vec![started(), outvoted(1), left()], false),
+        ("outvoted too late", vec![started(), left(), outvoted(1)], true),
+        ("in a fork", vec![started(), outvoted(1), left(), started()], false),
+        ("rightly, in a fork", vec![started(), outvoted(7), left(), started()], true),
+        ("its forerunner", vec![started(), outvoted(1), assigned(), started(), left()], true),
+    ] {
+        let mut replay = replay(played(8, &events, &[]), [None; 2]);
+        let mut result = replay.result().unwrap().clone();
+        result.seats[1].player = Some("bob".into());
+        replay.set_result(Some(result));
+        assert_eq!(undecided(&replay).forfeits.contains(seat), has_quit, "{case}");
+    }
+    let events = [started(), outvoted(1), left(), assigned()];
+    let mut replay = replay(played(8, &events, &[]), [None; 2]);
+    let mut result = replay.result().unwrap().clone();
+    result.seats[1].occupants = vec![
+        Occupant { exit: Some(Exit::Left), ..Occupant::default() },
+        Occupant { from_turn: Some(3), ..Occupant::default() },
+    ];
+    replay.set_result(Some(result));
+    assert!(!undecided(&replay).former_occupants[0].forfeits);
 }

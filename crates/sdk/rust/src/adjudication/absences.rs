@@ -2,7 +2,7 @@
 
 use ironfield_protocol::replay::Replay;
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{Exit, MatchResult, Occupant, Seat, SeatSet, TurnNumber};
+use ironfield_protocol::{Exit, MatchResult, Occupant, Seat, SeatSet, StateHash, TurnNumber};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A player, as its seat and its place among that seat's occupants.
@@ -16,6 +16,7 @@ pub(super) struct Absences {
     /// cannot come back, so the match that goes on from that log always goes on without it.
     ///
     /// One that went after a forgery is no quitter either, since its game may have shown the match to be over.
+    /// Nor is one that left after liars had outvoted it, since they can have a host make it leave.
     /// Nor is a substitute that has not had its time to come.
     pub quitters: SeatSet,
     /// The former occupants who are excused in these ways.
@@ -27,13 +28,21 @@ pub(super) struct Absences {
 }
 
 impl Absences {
-    pub fn of(replay: &Replay, result: &MatchResult, forged_at: Option<TurnNumber>) -> Absences {
+    /// `true_hashes` has the true hash of each turn that a flag is about.
+    pub fn of(
+        replay: &Replay,
+        result: &MatchResult,
+        forged_at: Option<TurnNumber>,
+        true_hashes: &BTreeMap<TurnNumber, StateHash>,
+    ) -> Absences {
         let spec = &replay.header().spec;
         let grace = spec.start_timeout_s.saturating_mul(spec.turn_hz.into());
         let may_be_misled = |gone| forged_at.is_some_and(|it| it < gone);
         let (mut found, mut replaced) = (Absences::default(), Vec::new());
         let (mut playing, mut gone_at, mut ending) = (SeatSet::EMPTY, BTreeMap::new(), 0);
         let [mut played, mut left, mut left_before_start] = [SeatSet::EMPTY; 3];
+        // The seats that a flag has outvoted though their hash was true, and those that then left.
+        let [mut outvoted, mut driven_out] = [SeatSet::EMPTY; 2];
         // The last turn that shows somebody in each seat.
         let mut seen_at: BTreeMap<Seat, TurnNumber> = BTreeMap::new();
         for turn in replay.turns() {
@@ -42,15 +51,25 @@ impl Absences {
             for event in turn.events() {
                 if let Event::Left { seat } = event {
                     left.insert(seat);
+                    if (playing & outvoted).contains(seat) {
+                        driven_out.insert(seat);
+                    }
                 }
                 match event {
                     Event::Started { present } => {
                         gone_at.retain(|_, &mut (gone, _)| !may_be_misled(gone));
                         let gone: SeatSet = std::mem::take(&mut gone_at).into_keys().collect();
-                        (playing, left_before_start) = (present, left_before_start | (gone & left));
+                        (playing, left_before_start) =
+                            (present, left_before_start | (gone & (left - driven_out)));
+                        outvoted = SeatSet::EMPTY;
                         played = (played & left) | present;
                         replaced.clear();
                         seen_at.extend(present.iter().map(|seat| (seat, now)));
+                    }
+                    Event::Diverged(flag) => {
+                        let truth = true_hashes.get(&flag.turn);
+                        let right = flag.hashes.iter().filter(|it| Some(&it.1) == truth);
+                        outvoted = outvoted | (flag.minority & right.map(|it| it.0).collect());
                     }
                     Event::Joined { seat } => {
                         playing.insert(seat);
@@ -64,7 +83,9 @@ impl Absences {
                             let (at, seen) = (occupants.len() - 1, seen_at.get(&seat).copied());
                             let has_played = played.contains(seat);
                             let vacancy = Vacancy { occupants, seen, gone, has_played, grace };
-                            if !vacancy.is_own(now, occupants[at].exit == Some(Exit::Left)) {
+                            if !vacancy.is_own(now, occupants[at].exit == Some(Exit::Left))
+                                || driven_out.contains(seat)
+                            {
                                 found.excused.insert((seat, at));
                             }
                             found.unrelieved.extend(vacancy.absentees().map(|at| (seat, at)));
@@ -72,7 +93,13 @@ impl Absences {
                                 replaced.extend(gone.map(|gone| (gone, (seat, at))));
                             }
                         }
-                        for seats in [&mut played, &mut left, &mut left_before_start] {
+                        for seats in [
+                            &mut played,
+                            &mut left,
+                            &mut left_before_start,
+                            &mut outvoted,
+                            &mut driven_out,
+                        ] {
                             seats.remove(seat);
                         }
                     }
@@ -100,7 +127,7 @@ impl Absences {
             let (seen, has_played) = (seen_at.get(&seat).copied(), played.contains(seat));
             let vacancy = Vacancy { occupants: &said.occupants, seen, gone, has_played, grace };
             found.unrelieved.extend(vacancy.absentees().map(|at| (seat, at)));
-            let is_own = vacancy.is_own(ending, left.contains(seat));
+            let is_own = vacancy.is_own(ending, left.contains(seat)) && !driven_out.contains(seat);
             // Only a log that named its players has said whom an official removed.
             if gone.is_some() && is_own || left_before_start.contains(seat) && said.player.is_some()
             {

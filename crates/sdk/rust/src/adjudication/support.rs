@@ -34,18 +34,19 @@ impl Support {
 
     /// The first turn for which a player is blamed on the referee's word alone. A patch can also change just how a world
     /// is saved, so that needs support too, unless the match `names_build`.
+    /// Neither the build nor another seat's word counts against a player whose world may be the true one.
     pub fn first_unsupported(&self, names_build: bool) -> Option<TurnNumber> {
-        let is_supported = |(claim, &turn): (&Claim, &TurnNumber)| {
-            let has_same_world = self.last_true.get(&Claim::Hash) >= Some(&turn);
-            match claim {
-                Claim::Hash => has_same_world,
-                Claim::Digest => names_build || self.last_true.contains_key(claim),
-                Claim::Outcome => {
-                    names_build || has_same_world || self.last_true.contains_key(claim)
+        let is_supported = |lies: &BTreeMap<Claim, TurnNumber>| {
+            lies.iter().any(|(claim, turn)| {
+                let has_same_world = self.last_true.get(&Claim::Hash) >= Some(turn);
+                let is_confirmed = names_build || self.last_true.contains_key(claim);
+                match claim {
+                    Claim::Digest => has_same_world && is_confirmed,
+                    _ => has_same_world || is_confirmed && !lies.contains_key(&Claim::Hash),
                 }
-            }
+            })
         };
-        let unsupported = self.lies.values().filter(|lies| !lies.iter().any(is_supported));
+        let unsupported = self.lies.values().filter(|lies| !is_supported(lies));
         unsupported.flat_map(|lies| lies.values().copied()).min()
     }
 }
