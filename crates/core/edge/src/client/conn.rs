@@ -145,9 +145,11 @@ pub struct Player {
 
 impl Player {
     /// Takes the date of the outcome or `Leave` that has just come. Without one, the room could take an honest player
-    /// for a quitter. The SDKs of fd37aaa1 give none while their game is loading, when it answers no turn.
-    pub fn take_date(&mut self) -> Result<TurnNumber, Disconnect> {
-        let is_loading = self.login.is_some() && !self.unsaved.is_ready();
+    /// for a quitter. The SDKs of fd37aaa1 give none while their game is loading, when it answers no turn. A game that
+    /// loads again after a desync has sent `Ready`, so its `Leave` is known by the `WantDeparture` before it.
+    pub fn take_date(&mut self, is_leave: bool) -> Result<TurnNumber, Disconnect> {
+        let is_departing = is_leave && (self.wants_departure || self.departure.is_some());
+        let is_loading = self.login.is_some() && (is_departing || !self.unsaved.is_ready());
         let why = "an outcome or Leave must come just after the aside Played, which dates it";
         self.next_date.take().or(is_loading.then_some(NO_DATE)).ok_or((CloseReason::Malformed, why))
     }

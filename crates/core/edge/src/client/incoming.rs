@@ -156,7 +156,7 @@ impl Edge {
                     conn.meter.refund_bytes(body.len());
                 }
                 if matches!(action, Action::Leave) {
-                    player.leave_date = player.take_date()?;
+                    player.leave_date = player.take_date(true)?;
                 }
                 match Aside::of(ClientMessage::Act(action)) {
                     Some(Aside::Played(turns)) => player.next_date = Some(turns),
@@ -286,7 +286,7 @@ impl Edge {
         let client = self.conns.client(id).expect("its bytes are being read");
         let (route, player) = (self.feeds[client.feed].route(), client.role.player());
         let player = player.expect("only players have an outcome");
-        let (date, is_first) = (player.take_date()?, player.outcome.is_none());
+        let (date, is_first) = (player.take_date(false)?, player.outcome.is_none());
         if is_first {
             (player.outcome, player.outcome_date) = (Some(outcome.into()), date);
         }

@@ -102,6 +102,25 @@ fn an_undated_outcome_or_leave_is_refused_unless_the_game_is_still_loading() {
     }
 }
 
+/// It is `Ready` by then, if it leaves while it reloads after a desync, or repeats a `Leave` from before it had caught up.
+#[test]
+fn the_undated_leave_of_an_sdk_of_fd37aaa1_is_passed_on() {
+    for has_login in [true, false] {
+        let mut rig = Rig::new();
+        let player = rig.player(0, 0);
+        rig.wait_ms(50);
+        if has_login {
+            aside(&mut rig, player, Aside::Login(1));
+        }
+        rig.acts(player, Action::Ready);
+        rig.says(player, &ClientMessage::WantDeparture);
+        rig.acts(player, Action::Leave);
+        rig.wait_ms(50);
+        let leaves = rig.hosts[0].count(|it| matches!(it, ToHost::DatedLeave { .. }));
+        assert_eq!(leaves, usize::from(has_login));
+    }
+}
+
 #[test]
 fn the_leader_is_told_since_when_a_frozen_player_has_been_silent() {
     for (drop_after_s, timeout_ms) in [(30, 16_000), (10, 10_000), (1, 8000)] {
