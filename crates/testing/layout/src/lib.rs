@@ -133,7 +133,11 @@ impl Layouts {
         let [recorded_types, types] = [recorded.0, now.0].map(|it| BTreeSet::from_iter(it.lines()));
         if self.format < Format::FLOOR {
             // Nothing is logged in this format, so the types may have more variants. `add` has read its golden bytes.
-            return types.is_superset(&recorded_types);
+            let names = |text| {
+                BTreeSet::from_iter(str::lines(text).filter_map(|it| Some(it.rsplit_once(": ")?.0)))
+            };
+            return types.is_superset(&recorded_types)
+                && names(now.1).is_superset(&names(recorded.1));
         }
         let is_kept = |line: &&str| !self.retired.iter().any(|what| line.starts_with(what));
         types.is_subset(&recorded_types) && recorded.1.lines().filter(is_kept).eq(now.1.lines())
