@@ -89,3 +89,24 @@ fn a_cell_of_format_3_refuses_a_match_that_names_a_build_and_takes_any_other() {
         assert_refused(create("1 4"), 400, "`build` must be");
     }
 }
+
+#[test]
+fn a_node_that_is_kept_to_format_3_shows_the_build_of_another_cells_match() {
+    let (lab, _etcd) = crate::retirement::two_cells("--format-max=3");
+    crate::upgrades::await_format(&lab, 21..=23, ironfield_protocol::format::Format::NEWEST);
+    let (kept, own) = (lab.api(11), lab.api(21));
+    let spec = json!({ "build": BUILD, "turn_hz": 50, "start_timeout_s": 0 });
+    let id = own.create("named", json!({ "cell": 2, "spec": spec })).status.id;
+    assert_eq!(kept.status_once(id, |it| it.room.turns > 5).spec.build.as_deref(), Some(BUILD));
+    assert_refused(post(&own, id, "fork", None, json!({ "cell": 1 })), 409, "`build`");
+    post(&own, id, "end", None, json!({})).bytes();
+    let file = replay(&kept, id);
+    let upload = |cell| {
+        let line = format!("POST /v1/matches/from-replay?cell={cell}");
+        crate::lab::until(&line, || {
+            own.try_send(&line, None, file.clone()).filter(|it| it.status != 503)
+        })
+    };
+    assert_refused(upload(1), 409, "`build`");
+    assert_eq!(upload(2).json::<Created>().passes[0].build(), Some(BUILD));
+}

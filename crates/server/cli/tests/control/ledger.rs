@@ -6,6 +6,7 @@ use crate::openapi::Api;
 use crate::saves::{assert_refused, post};
 use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::api::{Created, MatchStatus};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec, Replay};
 use ironfield_protocol::{MatchId, TurnNumber};
 use serde_json::{Value, json};
@@ -88,6 +89,34 @@ fn a_line_of_forks_is_rewound_to_its_ancestors_seats_while_live_archived_or_uplo
     for (turns, seats) in expected {
         let made = insist(&api, &format!("from-replay?turns={turns}"), seats, file.clone());
         assert_eq!(cast(&made), seats);
+    }
+}
+
+#[test]
+fn a_fork_keeps_its_seats_between_cells_of_formats_3_and_4() {
+    let (lab, _etcd) = crate::retirement::two_cells("--format-max=3");
+    crate::upgrades::await_format(&lab, 21..=23, Format::NEWEST);
+    let (kept, own) = (lab.api(11), lab.api(21));
+    let spec = json!({ "seats": 4, "turn_hz": 50, "start_timeout_s": 0 });
+    for (cell, other) in [(1, 2), (2, 1)] {
+        let body = json!({ "cell": cell, "spec": spec, "players": ["ann", "bob", "cat", null] });
+        let id = own.create(&format!("in {cell}"), body).status.id;
+        let early = play_a_turn(&own, id);
+        for (verb, body) in [
+            ("seats/1/remove", json!({})),
+            ("seats/1/assign", json!({ "player": "dan" })),
+            ("seats/2/remove", json!({})),
+        ] {
+            play_a_turn(&own, id);
+            post(&own, id, verb, Some(verb), body).bytes();
+            play_a_turn(&own, id);
+        }
+        for (api, label) in [(&kept, "through format 3"), (&own, "through format 4")] {
+            let there = fork(api, id, json!({ "cell": other, "label": label }));
+            assert_eq!(cast(&there), "ann bob>dan cat! ?", "from cell {cell}, {label}");
+            let back = fork(api, there.status.id, json!({ "cell": cell, "turns": early }));
+            assert_eq!(cast(&back), "ann bob cat ?", "to cell {cell}, {label}");
+        }
     }
 }
 

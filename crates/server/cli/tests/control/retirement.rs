@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 const LEAVING: [u32; 3] = [21, 22, 23];
 
 /// Cells 1 and 2. `flags` are for the hosts of cell 1, and `STORE` in them is the URL of the lab's store.
-fn two_cells(flags: &str) -> (Lab, ChildGuard) {
+pub fn two_cells(flags: &str) -> (Lab, ChildGuard) {
     let mut lab = Lab::new(false);
     let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
     let (etcd, flags) = (start_etcd(&lab, "etcd", ports), flags.replace("STORE", &lab.store.url()));
