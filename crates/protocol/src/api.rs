@@ -85,6 +85,13 @@ pub struct MatchStatus {
     pub archived_snapshots: Vec<ArchivedSnapshot>,
 }
 
+impl MatchStatus {
+    /// Whether a seal has cut the match off, so that its last removals and substitutions may be lost.
+    pub fn is_sealed(&self) -> bool {
+        self.cut_off.as_ref().is_some_and(|it| it.reason == crate::CutOffReason::Sealed)
+    }
+}
+
 /// The part of a match's status that follows from its saved turns.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct RoomStatus {

@@ -148,7 +148,7 @@ pub struct Replay {
     header: Header,
     result: Option<MatchResult>,
     remarks: Remarks,
-    ledger: Option<Ledger>,
+    seating: Seating,
     framed: Vec<u8>,
     chain: Chain,
 }
@@ -156,8 +156,8 @@ pub struct Replay {
 impl Replay {
     /// A replay with no turns yet.
     pub fn new(header: Header) -> Replay {
-        let (result, remarks, ledger, framed) = Default::default();
-        Replay { chain: Chain::new(&header.spec), header, result, remarks, ledger, framed }
+        let (result, remarks, seating, framed) = Default::default();
+        Replay { chain: Chain::new(&header.spec), header, result, remarks, seating, framed }
     }
 
     /// Adds the next turn. After an error nothing has changed.
@@ -194,8 +194,8 @@ impl Replay {
         header.spec.check()?;
         let mut replay = Replay::new(header);
         if let Some(bytes) = encoded_result {
-            let (result, remarks, ledger) = parse_result(&bytes)?;
-            (replay.result, replay.remarks, replay.ledger) = (Some(result), remarks, ledger);
+            let (result, remarks, seating) = parse_result(&bytes)?;
+            (replay.result, replay.remarks, replay.seating) = (Some(result), remarks, seating);
         }
         replay.push_framed(body)?;
         Ok(replay)
@@ -209,7 +209,7 @@ impl Replay {
         if codec == Codec::Zstd {
             body = zstd::bulk::compress(&body, ZSTD_LEVEL).expect("the level is a valid one");
         }
-        let result = self.result().map(|result| (result, &self.remarks, self.ledger.as_ref()));
+        let result = self.result().map(|result| (result, &self.remarks, &self.seating));
         let mut file = [Preamble::new(codec, result).to_bytes(), body].concat();
         file.extend_from_slice(blake3::hash(&file).as_bytes());
         file
@@ -227,7 +227,7 @@ impl Replay {
 
     /// Adds the match's result, as from its status, or takes it away. That drops the ledger of the former result.
     pub fn set_result(&mut self, result: Option<MatchResult>) {
-        (self.result, self.ledger) = (result, None);
+        (self.result, self.seating) = (result, Seating::default());
     }
 
     /// What a referee needs besides the result. A file has it only together with that.
@@ -266,8 +266,17 @@ impl Replay {
     }
 }
 
+/// What a server needs besides the result, to give a match that resumes a replay its seats.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Seating {
+    /// The ledger of seats, if the match has one.
+    pub ledger: Option<Ledger>,
+    /// Whether the match was sealed, so that its last removals and substitutions may be lost.
+    pub is_sealed: bool,
+}
+
 /// What a file of version 2 has besides the turns.
-pub type Annex<'a> = (&'a MatchResult, &'a Remarks, Option<&'a Ledger>);
+pub type Annex<'a> = (&'a MatchResult, &'a Remarks, &'a Seating);
 
 /// Everything in a file that comes before its body.
 struct Preamble {
@@ -277,16 +286,16 @@ struct Preamble {
 
 impl Preamble {
     fn new(codec: Codec, result: Option<Annex>) -> Preamble {
-        let encode = |(result, remarks, ledger): Annex| {
+        let encode = |(result, remarks, Seating { ledger, is_sealed }): Annex| {
             let Remarks { reissued_at, snapshots, unlisted } = remarks;
             let mut bytes = Vec::new();
             frame::put_value(&mut bytes, &(result, reissued_at));
-            // The optional parts that follow the last one in use are left out, and so is a ledger that does not fit.
+            // The optional parts that follow the last one in use are left out.
             let mut len = bytes.len();
             let mut part = |is_used: bool, put: &dyn Fn(&mut Vec<u8>)| {
                 put(&mut bytes);
-                let fits = bytes.len() <= RESULT_BYTES_MAX as usize;
-                len = if is_used && fits { bytes.len() } else { len };
+                len = if is_used { bytes.len() } else { len };
+                bytes.len()
             };
             let occupancies = result.occupancies();
             part(!occupancies.is_empty(), &|out| frame::put_value(out, &occupancies));
@@ -298,8 +307,14 @@ impl Preamble {
             let unlisted = unlisted
                 .as_ref()
                 .map(|it| (&it.runs, it.hashes, it.digests, Recipients(it.vouchers)));
-            part(unlisted.is_some(), &|out| frame::put_value(out, &unlisted));
+            let taken = part(unlisted.is_some(), &|out| frame::put_value(out, &unlisted));
+            let ledger = ledger.as_ref().filter(|&it| {
+                let mut rest = Vec::new();
+                frame::put_value(&mut rest, &(Some(it), is_sealed));
+                taken + rest.len() <= RESULT_BYTES_MAX as usize
+            });
             part(ledger.is_some(), &|out| frame::put_value(out, &ledger));
+            part(*is_sealed, &|out| frame::put_value(out, is_sealed));
             bytes.truncate(len);
             bytes
         };
@@ -343,7 +358,7 @@ impl Preamble {
 }
 
 /// All but the result may be absent. Bytes that follow the known parts are ignored, so that a later version can add more.
-fn parse_result(mut bytes: &[u8]) -> Result<(MatchResult, Remarks, Option<Ledger>), ReplayError> {
+fn parse_result(mut bytes: &[u8]) -> Result<(MatchResult, Remarks, Seating), ReplayError> {
     let mut result: MatchResult = frame::take_value(&mut bytes).map_err(|_| ReplayError::Result)?;
     let reissued_at = take_if_present(&mut bytes)?;
     result.set_occupancies(take_if_present(&mut bytes)?).ok_or(ReplayError::Result)?;
@@ -361,7 +376,8 @@ fn parse_result(mut bytes: &[u8]) -> Result<(MatchResult, Remarks, Option<Ledger
             Box::new(crate::UnlistedSnapshots { runs, hashes, digests, vouchers })
         },
     );
-    Ok((result, Remarks { reissued_at, snapshots, unlisted }, take_if_present(&mut bytes)?))
+    let (ledger, is_sealed) = (take_if_present(&mut bytes)?, take_if_present(&mut bytes)?);
+    Ok((result, Remarks { reissued_at, snapshots, unlisted }, Seating { ledger, is_sealed }))
 }
 
 fn take_if_present<'a, T: Deserialize<'a> + Default>(
@@ -434,13 +450,33 @@ mod tests {
             unlisted.add(turn, 7.into(), crate::Digest::of(&[9]), crate::SeatSet::all(2));
         }
         let remarks = Remarks { unlisted: Some(unlisted), ..Remarks::default() };
-        let preamble = Preamble::new(Codec::Plain, Some((&MatchResult::default(), &remarks, None)));
+        let preamble = Preamble::new(
+            Codec::Plain,
+            Some((&MatchResult::default(), &remarks, &Seating::default())),
+        );
         let bytes = preamble.encoded_result.unwrap();
         assert_eq!(
             hex::encode(&bytes[9..]),
             "01020102020000011fc8a6709bdbb84a8651eee00f4684e49d7822aa0f85b0a6f59db1acbe471d28e8f126df6ae68b02dc00617e629c8dd8241b3a2ee8f695442459ef8473a0bf750103"
         );
         assert_eq!(parse_result(&bytes).unwrap().1, remarks);
+    }
+
+    #[test]
+    fn a_ledger_that_does_not_fit_is_left_out_and_the_seal_after_it_is_kept() {
+        use crate::ledger::{LedgerEntry, SeatChange};
+        let mut replay = recorded(3);
+        replay.set_result(Some(MatchResult::default()));
+        let mut outcomes = std::collections::BTreeSet::new();
+        for len in RESULT_BYTES_MAX as usize - 30..RESULT_BYTES_MAX as usize {
+            let change = SeatChange::Began { player: Some("a".repeat(len)), is_open: false };
+            let ledger = Ledger([(crate::Seat(0), vec![LedgerEntry { turn: 0, change }])].into());
+            replay.seating = Seating { ledger: Some(ledger), is_sealed: true };
+            let read = Replay::read(&replay.write(Codec::Plain), BODY_BYTES_MAX).unwrap().seating;
+            assert!(read.is_sealed);
+            outcomes.insert(read.ledger.is_some());
+        }
+        assert_eq!(outcomes.len(), 2);
     }
 
     #[test]

@@ -1,9 +1,8 @@
 //! Reads and writes replay files of any size in a fixed amount of memory.
 
-use super::{Annex, Chain, Codec, Header, Preamble, ReplayError, ZSTD_LEVEL};
+use super::{Annex, Chain, Codec, Header, Preamble, ReplayError, Seating, ZSTD_LEVEL};
 use crate::MatchResult;
 use crate::frame::{self, Malformed};
-use crate::ledger::Ledger;
 use crate::limits::TURN_BYTES_MAX;
 use crate::turn::Turn;
 use std::io::{self, Cursor, Read};
@@ -65,13 +64,10 @@ pub fn unpack(file: impl Read + Send + 'static, len: u64) -> Result<Body, Stream
 }
 
 /// The result and the ledger in a file of `len` bytes, whose checksum the caller has checked.
-pub fn result(
-    file: impl Read,
-    len: u64,
-) -> Result<Option<(MatchResult, Option<Ledger>)>, StreamError> {
+pub fn result(file: impl Read, len: u64) -> Result<Option<(MatchResult, Seating)>, StreamError> {
     let encoded = split(file, len)?.0.encoded_result;
     let parsed = encoded.as_deref().map(super::parse_result).transpose()?;
-    Ok(parsed.map(|(result, _, ledger)| (result, ledger)))
+    Ok(parsed.map(|(result, _, seating)| (result, seating)))
 }
 
 /// A file of `len` bytes, whose checksum the caller has checked, with this result in it. The body
@@ -250,13 +246,20 @@ mod tests {
             snapshots: vec![won],
             unlisted: Some(Box::default()),
         };
-        let second =
-            all(with_result(&first[..], first.len() as u64, (&added, &remarks, None)).unwrap());
+        let second = all(with_result(
+            &first[..],
+            first.len() as u64,
+            (&added, &remarks, &Seating::default()),
+        )
+        .unwrap());
         replay.set_remarks(remarks);
         replay.set_result(Some(added.clone()));
         assert_eq!(second, replay.write(Codec::Zstd));
         assert!(check_sum(&second[..], second.len() as u64).is_ok());
-        assert_eq!(result(&second[..], second.len() as u64).unwrap(), Some((added, None)));
+        assert_eq!(
+            result(&second[..], second.len() as u64).unwrap(),
+            Some((added, Seating::default()))
+        );
         assert_eq!(all(body_of(&second)), all(body_of(&first)));
     }
 

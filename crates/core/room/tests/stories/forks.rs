@@ -11,7 +11,7 @@ use ironfield_protocol::client::Action;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::ledger::{Ledger, LedgerEntry, SeatChange};
 use ironfield_protocol::registration::{Policy, Registration, RegistrationError};
-use ironfield_protocol::replay::{Header, Replay, stream};
+use ironfield_protocol::replay::{Header, Replay, Seating, stream};
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::{
     Digest, Exit, MatchSpec, Outcome, PassGeneration, Seat, StateHash, TurnNumber,
@@ -78,10 +78,11 @@ fn heritage(parent: &Table, turns: TurnNumber) -> Heritage {
         return reader.finish(status.ledger.as_ref(), &result, Some(&status));
     }
     // An ended match may be known only by an uploaded replay.
-    let (mut file, annex) = (Vec::new(), (&result, &status.remarks, status.ledger.as_ref()));
+    let seating = Seating { ledger: status.ledger, is_sealed: false };
+    let (mut file, annex) = (Vec::new(), (&result, &status.remarks, &seating));
     stream::plain_file(std::io::empty(), Some(annex)).read_to_end(&mut file).unwrap();
-    let (result, ledger) = stream::result(&file[..], file.len() as u64).unwrap().unwrap();
-    reader.finish(ledger.as_ref(), &result, None)
+    let (result, seating) = stream::result(&file[..], file.len() as u64).unwrap().unwrap();
+    reader.finish(seating.ledger.as_ref(), &result, None)
 }
 
 /// Forks a match as the API does, with the players that `recast` leaves.

@@ -219,7 +219,7 @@ async fn resume(
     let ResumeMatch { turns, label, start_timeout_s, cell, region, ticket_ttl_s, .. } = request;
     // The check goes on if the caller hangs up, so it takes the slot with it.
     let (log, _slot) = blocking(move || Ok((Recorded::check(file, turns, None)?, slot))).await?;
-    let players = log.heritage.players().map_err(Error::bad_request)?;
+    let players = log.players()?;
     let mut header = log.header.clone();
     header.spec.start_timeout_s = start_timeout_s.unwrap_or(header.spec.start_timeout_s);
     let label = label.unwrap_or(header.label);

@@ -21,6 +21,8 @@ pub struct Recorded {
     file: Blob,
     pub header: Header,
     pub heritage: Heritage,
+    /// Whether the file says that its match was sealed.
+    is_sealed: bool,
     /// The last turns. The chain hash of the final one covers all earlier turns, so this identifies
     /// the whole recording.
     pub last_piece: Bytes,
@@ -55,7 +57,7 @@ impl Recorded {
         }
         let heritage = match status.and_then(|it| Some((it.result.as_ref()?, &it.room))) {
             Some((result, room)) => reader.finish(room.ledger.as_ref(), result, Some(room)),
-            None => reader.finish(own.1.as_ref(), &own.0, None),
+            None => reader.finish(own.1.ledger.as_ref(), &own.0, None),
         };
         let count = heritage.turns;
         if let Some(wanted) = wanted.filter(|&wanted| wanted > count) {
@@ -69,7 +71,25 @@ impl Recorded {
                 format!("a match holds {most} MiB of turns at most; ask for fewer `turns`");
             return Err(Error::new(ProblemCode::TooLarge, message));
         }
-        Ok(Recorded { file, header, heritage, last_piece: piece.into() })
+        Ok(Recorded {
+            file,
+            header,
+            heritage,
+            is_sealed: own.1.is_sealed,
+            last_piece: piece.into(),
+        })
+    }
+
+    /// The players of a match that goes on from this file alone.
+    pub fn players(&self) -> Result<Vec<Option<String>>> {
+        let players = self.heritage.players().map_err(Error::bad_request)?;
+        if self.is_sealed && !players.is_empty() {
+            return Err(Error::bad_request(
+                "the match was sealed, so its last removals and substitutions may be lost: fork it \
+                 and give `players`, or upload its replay of version 1, which names nobody",
+            ));
+        }
+        Ok(players)
     }
 
     pub async fn pieces(&self) -> Result<Pieces> {

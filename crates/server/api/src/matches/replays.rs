@@ -7,8 +7,7 @@ use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::api::{MatchStatus, ProblemCode};
-use ironfield_protocol::ledger::Ledger;
-use ironfield_protocol::replay::{Codec, stream};
+use ironfield_protocol::replay::{Codec, Seating, stream};
 use ironfield_protocol::{MatchId, MatchResult, Remarks, TurnNumber};
 use ironfield_server_archive::streaming::Waiter;
 use ironfield_server_archive::{Blob, Lookup, Name, Part};
@@ -45,7 +44,8 @@ impl Node {
             true => {
                 let status = self.call_cell(cell, &Inspect(id)).await?;
                 ensure_over(&status)?;
-                Some((status.result.unwrap_or_default(), status.room.remarks, status.room.ledger))
+                let seating = Seating { is_sealed: status.is_sealed(), ledger: status.room.ledger };
+                Some((status.result.unwrap_or_default(), status.room.remarks, seating))
             }
             false => None,
         };
@@ -88,10 +88,10 @@ impl Node {
 fn rewrite(
     blob: &Blob,
     codec: Codec,
-    result: Option<(MatchResult, Remarks, Option<Ledger>)>,
+    result: Option<(MatchResult, Remarks, Seating)>,
 ) -> Result<Box<dyn Read + Send>, stream::StreamError> {
     let (file, len) = (blob.reader(), blob.size());
-    Ok(match (codec, result.as_ref().map(|it| (&it.0, &it.1, it.2.as_ref()))) {
+    Ok(match (codec, result.as_ref().map(|it| (&it.0, &it.1, &it.2))) {
         (Codec::Plain, result) => Box::new(stream::plain_file(stream::unpack(file, len)?, result)),
         (Codec::Zstd, Some(result)) => Box::new(stream::with_result(file, len, result)?),
         (Codec::Zstd, None) => Box::new(file),

@@ -3,12 +3,13 @@
 use crate::archive::{end, plan_s3, start_s3};
 use crate::lab::{Lab, until};
 use crate::player::play;
-use crate::saves::post;
+use crate::saves::{assert_refused, post};
 use ironfield_client::{Client, Failure, Notice, Options};
 use ironfield_loadtest::cluster::{ChildGuard, disk};
 use ironfield_protocol::CutOffReason;
 use ironfield_protocol::api::ProblemCode::Conflict;
 use ironfield_protocol::api::{Created, FeedEvent, FeedPage, MatchPage, Phase};
+use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec, Replay};
 use serde_json::json;
 use std::time::Duration;
 
@@ -83,6 +84,38 @@ fn backups_of_every_disk_are_exposed_though_all_have_rebooted_and_no_player_retu
     let prefixes = until("the seal is in the feed", || seals("sealed=true")?.pop());
     assert!(id.to_string().starts_with(&prefixes) && prefixes.len() == 16, "{prefixes}");
     assert_eq!(until("the feed is read", || seals("cut_off=true")), [""; 0]);
+}
+
+#[test]
+fn a_player_whose_removal_a_seal_has_lost_comes_back_by_neither_a_fork_nor_an_upload() {
+    let (mut lab, _s3) = cell_with_a_bucket();
+    let spec = json!({ "turn_hz": 50, "start_timeout_s": 0 });
+    let body = json!({ "spec": spec, "players": ["ann", "cheat"] });
+    let id = lab.api(1).create("ranked", body).status.id;
+    lab.api(1).status_once(id, |it| it.room.turns > 5);
+    back_up(&mut lab);
+    post(&lab.api(1), id, "seats/1/remove", None, json!({})).bytes();
+    await_records(&lab);
+    restore(&mut lab);
+    lab.await_problem(1, &format!("Group {} stands still", id.group()));
+    lab.run_ok(1, &format!("admin accept-damage {}", id.group()));
+    let api = lab.api(1);
+    let status = api.status_once(id, |status| status.cut_off.is_some());
+    assert!(!status.result.unwrap().seats[1].removed);
+
+    assert_refused(post(&api, id, "fork", None, json!({})), 400, "was sealed");
+    let send = |line: &str, body: &[u8]| {
+        until(line, || api.try_send(line, None, body.to_vec()).filter(|it| it.status != 503))
+    };
+    let download = |query| send(&format!("GET /v1/matches/{id}/replay?{query}"), &[]).bytes();
+    let upload = |file: &[u8]| send("POST /v1/matches/from-replay", file);
+    let file = download("version=2");
+    let rewritten = Replay::read(&file, BODY_BYTES_MAX).unwrap().write(Codec::Plain);
+    for file in [file, rewritten, download("version=2&codec=plain")] {
+        assert_refused(upload(&file), 400, "was sealed");
+    }
+    let unnamed: Created = upload(&download("version=1")).json();
+    assert!(unnamed.status.result.unwrap().seats.iter().all(|it| it.player.is_none()));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use ironfield_core_room::Heritage;
 use ironfield_protocol::api::{CreateMatch, MatchStatus};
 use ironfield_protocol::api::{LABEL_BYTES_MAX, schema};
 use ironfield_protocol::registration::{Policy, Registration};
-use ironfield_protocol::{CellId, CutOffReason, Digest, MatchId, MatchSpec, TurnNumber};
+use ironfield_protocol::{CellId, Digest, MatchId, MatchSpec, TurnNumber};
 use schemars::JsonSchema;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -72,8 +72,7 @@ impl ForkRequest {
 
     /// Fails if the parent may have lost an official's commands, and the request leaves the players to it.
     pub fn ensure_players_are_known(&self, parent: &MatchStatus) -> Result<()> {
-        let is_sealed = parent.cut_off.as_ref().is_some_and(|it| it.reason == CutOffReason::Sealed);
-        if is_sealed && self.players.is_none() {
+        if parent.is_sealed() && self.players.is_none() {
             return Err(Error::bad_request(
                 "the match was sealed, so its last turns, removals and substitutions may be lost: \
                  give the fork's `players`, with null for each seat that must stay empty, or [] \
