@@ -32,6 +32,9 @@ A cheat can claim any build. That gains it nothing, since it could send false ha
 The first idea was an error if the referee matches no hash in the whole replay. That misses a patch whose effect begins after an early flag.
 So each accusation needs support: a seat that gave the referee's hash at that turn or later. One proven lie is enough for a player, or a known liar's false final hash would block the ruling.
 
+At first any true snapshot supported a charge of false bytes, and another seat's true outcome a charge of a false one. So a patch whose effect began after the first snapshot still made
+every honest player forfeit. Those now count only where the referee's hash is borne out too, or the player gave no other.
+
 The cost is that a cheat can cause the error when no honest player stays for the final hash. `adjudicate_regardless` is for the official who has then checked the build.
 Recording each seat's last hash would make that rarer, but would change the replay of every match.
 

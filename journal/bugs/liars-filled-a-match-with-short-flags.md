@@ -24,4 +24,5 @@ they left, and filled the match. So their reports are ignored too.
 
 ## Cost
 
-Format 4. A flag with no majority is charged to nobody, and still counts. A majority that colludes for as long can have an honest seat made to leave, and it then counts as a quitter beside their own forfeits.
+Format 4. A flag with no majority is charged to nobody, and still counts. A majority that colludes for as long can have an honest seat made to leave, so `adjudicate` makes no quitter of a seat that left after its true hash was outvoted. Only the referee can tell that seat from a liar.
+To ignore its reports and keep it in play would have broken P17 (divergence flagged).

@@ -63,7 +63,7 @@ pub fn unpack(file: impl Read + Send + 'static, len: u64) -> Result<Body, Stream
     })
 }
 
-/// The result and the ledger in a file of `len` bytes, whose checksum the caller has checked.
+/// The result and the seating in a file of `len` bytes, whose checksum the caller has checked.
 pub fn result(file: impl Read, len: u64) -> Result<Option<(MatchResult, Seating)>, StreamError> {
     let encoded = split(file, len)?.0.encoded_result;
     let parsed = encoded.as_deref().map(super::parse_result).transpose()?;
