@@ -304,3 +304,13 @@ test("a seat that leaves after liars have outvoted it is no quitter", () => {
   const backfill = [started, outvoted(0n), left, second("assigned")];
   assert.deepEqual(ruleOn(backfill, { occupants }).both, [[false], []]);
 });
+
+test("a player whose seat a fork refilled does not answer for the newcomer", () => {
+  const occupants = [occupant(null, "removed"), occupant(2, null)];
+  const rule = (turn: number) => {
+    const lie = { kind: "diverged", turn, hashes: [{ seat: 1, hash: 9n }] };
+    return ruleOn([startedWith(0, 1), [], startedWith(0, 1), lie], { occupants }).both;
+  };
+  assert.deepEqual(rule(1), [[false], []]);
+  assert.deepEqual(rule(2), [[false], [1]]);
+});

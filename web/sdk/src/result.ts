@@ -391,12 +391,14 @@ function reportedHashes(
   const reported = new Map<number, Word[]>();
   const add = (turn: number, hashes: Word[]) =>
     reported.set(turn, [...(reported.get(turn) ?? []), ...hashes]);
-  let ending = 0;
+  let [start, ending] = [0, 0];
   for (const { number, items } of turns) {
     for (const item of items) {
       // What came before is a recorded log, which other players may have played.
-      if (item.kind === "started") reported.clear();
-      else if (item.kind === "assigned") assignments.push({ seat: item.seat, turn: number });
+      if (item.kind === "started") {
+        reported.clear();
+        start = number;
+      } else if (item.kind === "assigned") assignments.push({ seat: item.seat, turn: number });
       else if (item.kind === "diverged") add(item.turn, item.hashes);
       else if (item.kind === "ending") ending = number;
       else if (item.kind === "ended") add(ending, item.hashes);
@@ -420,6 +422,14 @@ function reportedHashes(
   // A result lists no occupant who was replaced in a recorded log.
   for (const { seat, turn } of assignments) {
     if (!result.seats[seat]?.occupants.some((it) => it.fromTurn === turn)) omit(seat, 0, turn);
+  }
+  // A player whom a fork has put in an open seat may report the turns of whoever had it before.
+  for (const [seat, { occupants = [] }] of result.seats.entries()) {
+    for (const [at, { fromTurn }] of occupants.slice(1).entries()) {
+      if (fromTurn === null || fromTurn > start) continue;
+      const isAssigned = assignments.some((it) => it.seat === seat && it.turn === fromTurn);
+      if (!isAssigned && occupants[at]!.exit !== "substituted") omit(seat, 0, fromTurn);
+    }
   }
   return reported;
 }

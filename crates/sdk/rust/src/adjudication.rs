@@ -296,12 +296,12 @@ impl Word {
 fn reported_hashes(replay: &Replay) -> BTreeMap<TurnNumber, Vec<(Seat, Word)>> {
     let words = |all: Vec<_>| all.into_iter().map(|(seat, hash)| (seat, Word::Hash(hash)));
     let (mut reported, mut ending) = (BTreeMap::<_, Vec<_>>::new(), 0);
-    let mut assignments = BTreeSet::new();
+    let (mut assignments, mut start) = (BTreeSet::new(), 0);
     for turn in replay.turns() {
         for event in turn.events() {
             match event {
                 // What came before is a recorded log, which other players may have played.
-                Event::Started { .. } => reported.clear(),
+                Event::Started { .. } => (reported, start) = (BTreeMap::new(), turn.number()),
                 Event::Assigned { seat, .. } => _ = assignments.insert((seat, turn.number())),
                 Event::Diverged(found) => {
                     reported.entry(found.turn).or_default().extend(words(found.hashes));
@@ -328,7 +328,17 @@ fn reported_hashes(replay: &Replay) -> BTreeMap<TurnNumber, Vec<(Seat, Word)>> {
         said.is_some_and(|it| it.occupants.iter().any(|it| it.from_turn == Some(turn)))
     };
     let recorded = assignments.iter().filter(|&&(seat, turn)| !is_listed(seat, turn));
-    for (seat, turns) in reissues.chain(recorded.map(|&(seat, turn)| (seat, 0..turn))) {
+    let recorded = recorded.map(|&(seat, turn)| (seat, 0..turn));
+    // A player whom a fork has put in an open seat may report the turns of whoever had it before.
+    let seats = replay.result().into_iter().flat_map(|it| (0..=u8::MAX).map(Seat).zip(&it.seats));
+    let refilled = seats.flat_map(|(seat, said)| {
+        let arrivals = said.occupants.windows(2).filter(|it| it[0].exit != Some(Exit::Substituted));
+        arrivals.filter_map(move |it| Some((seat, it[1].from_turn?)))
+    });
+    let refilled = refilled
+        .filter(|it| it.1 <= start && !assignments.contains(it))
+        .map(|(seat, at)| (seat, 0..at));
+    for (seat, turns) in reissues.chain(recorded).chain(refilled) {
         reported.range_mut(turns).for_each(|(_, hashes)| hashes.retain(|it| it.0 != seat));
     }
     reported

@@ -622,3 +622,22 @@ fn a_seat_that_leaves_after_liars_have_outvoted_it_is_no_quitter() {
     replay.set_result(Some(result));
     assert!(!undecided(&replay).former_occupants[0].forfeits);
 }
+
+/// One fork has opened the seat, and the next has filled it. No turn shows that, and the newcomer reports earlier turns.
+#[test]
+fn a_player_whose_seat_a_fork_refilled_does_not_answer_for_the_newcomer() {
+    let (seat, started) = (Seat(1), || Event::Started { present: SeatSet::all(2) });
+    for (about, is_liar) in [(1, false), (2, true)] {
+        let events = [started(), Event::SnapshotDue, started(), lie(seat, about)];
+        let mut replay = replay(played(8, &events, &[8]), [None; 2]);
+        let mut result = replay.result().unwrap().clone();
+        result.seats[1].occupants = vec![
+            Occupant { exit: Some(Exit::Removed), ..Occupant::default() },
+            Occupant { from_turn: Some(2), ..Occupant::default() },
+        ];
+        replay.set_result(Some(result));
+        let ruling = rule(&replay).unwrap();
+        assert!(!ruling.former_occupants[0].forfeits);
+        assert_eq!(ruling.dishonest.contains(seat), is_liar);
+    }
+}
