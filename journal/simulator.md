@@ -514,7 +514,7 @@ That caught one regression within ten minutes: with a leader's sync put off, 177
 | 0 and 38 of `plain,gentle,gray,desyncs`, 155 of `upgrade,viewers` | They failed the timeline's check too. | Not traced. They pass on ebda07cc. |
 | 235 of `plain,departures,losses,forget` (near 409dab94) | A spectator waited on an archived match. | Not traced. It passes on 409dab94 itself, and no log was kept. |
 | 733852 of `late-votes,viewers` (f1f2901d) | Two forgers of eight seats reported first, and so were a flag's majority. Clients that replayed it missed that a later flag had overturned it, and reloaded again and again. | [Fixed](bugs/a-joiner-believed-an-overturned-flag.md). |
-| 738259 of `churn,departures` (6ba0290c) | Host 1 was removed while frozen, and was alone up after a power cut. A probe showed that only it recorded host 3's removal. It then heard of its own and was emptied, so the cell never knew, and an operator took host 3 back. That had no replica, and joined as a learner. | [A known issue](../docs/known-issues.md#found-by-a-review-with-no-test-yet), `removal-forgotten`: the API too asks only the hosts that answer. |
+| 738259 of `churn,departures` (6ba0290c) | Host 1 was removed while frozen, and was alone up after a power cut. A probe showed that only it recorded host 3's removal. It then heard of its own and was emptied, so the cell never knew, and an operator took host 3 back. That had no replica, and joined as a learner. | [A known issue](../docs/known-issues.md), `removal-forgotten`: the API too asks only the hosts that answer. |
 | 742161 of `plain,departures,losses,forget` (61141e31) | A probe showed that two removals were recorded only by hosts 1 and 3. Both disks were then rolled back. | Apparently the same issue. |
 | 735191 of `plain,forget` (2a2d2fa8) | Apparently as in 628760. One host was frozen, one lost its log, and the third was wiped, rebooted and then given a backup, which its marker lets pass. | Outside the model. The check is wrong, and unchanged: `note_rollback` takes every marker that proves nothing for one that exposes the backup. |
 | 736277 of `upgrade,forget` (2a2d2fa8) | One host was destroyed, and the others lost their logs. A probe showed that `init` then founded a new cell, which takes the newest format at once since 726314. | The check is wrong, and unchanged: it still waits for the old cell's hosts. |

@@ -4,6 +4,7 @@
 
 use ironfield_core_room::{Room, Sequencer, UploadPolicy};
 use ironfield_fuzz::Edit;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::replay::{Codec, Header, Replay};
 use ironfield_protocol::turn::TurnWriter;
 use ironfield_protocol::{MatchSpec, Seat, Time, client::Action, frame};
@@ -37,11 +38,11 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Vec<u8>>, Vec<Edit>)| {
 
 fn resume(replay: &Replay) {
     let mut room = Room::new(replay.header().spec.clone(), true);
-    if replay.turns().any(|turn| room.preload(turn.bytes()).is_err()) {
+    if replay.turns().any(|turn| room.preload(turn.bytes(), Format::NEWEST).is_err()) {
         return;
     }
     room.finish_loading();
-    let mut sequencer = Sequencer::new(&room, Time::ZERO, UploadPolicy::Periodic);
+    let mut sequencer = Sequencer::new(&room, Time::ZERO, UploadPolicy::Periodic, Format::NEWEST);
     let (mut now, mut link, mut record) = (Time::ZERO, replay.link(), Vec::new());
     let seq = sequencer.attach(now, Seat(0));
     sequencer.act(now, Seat(0), Action::Ready);
@@ -50,7 +51,7 @@ fn resume(replay: &Replay) {
         now += Duration::from_millis(500);
         record.clear();
         if sequencer.close(now, 0, &mut record)
-            && let Some(turn) = room.apply(&record).unwrap()
+            && let Some(turn) = room.apply(&record, Format::NEWEST).unwrap()
         {
             let turn = ironfield_protocol::turn::Turn::parse(turn).expect("a room's own turn");
             assert!(turn.follows(std::mem::replace(&mut link, turn.link())));

@@ -150,7 +150,14 @@ impl Cell {
             expires_unix_s: u64::MAX,
             generation: Default::default(),
         });
-        let pass = Pass { match_id: self.room, seat, ticket, edges: vec![EdgeAddress::default()], occupancy: None, caches: vec![] };
+        let pass = Pass {
+            match_id: self.room,
+            seat,
+            ticket,
+            edges: vec![EdgeAddress::default()],
+            occupancy: None,
+            caches: vec![],
+        };
         self.players.push(Player::new(self.now, pass, self.players.len() == 4));
     }
 
@@ -369,7 +376,10 @@ impl Cell {
             Job::ArchiveEvidence { task, .. } => Done::EvidenceArchived { task, ok: true },
             Job::ArchiveSnapshot { task, .. } => Done::SnapshotArchived { task, ok: true },
             Job::ReadSnapshot(task) => Done::SnapshotRead { task, packed: None },
-            Job::Witness { to_store, .. } => Done::Witnessed(Some(to_store.unwrap_or_default())),
+            Job::AnnounceSeals(groups) => Done::SealsAnnounced { groups, ok: true },
+            Job::Witness { to_store, .. } => {
+                Done::Witnessed(Some(StoredRecord { mark: 1, bytes: to_store.unwrap_or_default() }))
+            }
         })
     }
 }

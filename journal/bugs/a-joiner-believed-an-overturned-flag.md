@@ -14,7 +14,7 @@ One that was catching up kept the first flag until it was level, and the second 
 ## Fix
 
 Both SDKs keep all such flags, and drop those of a turn once their own hash has its majority. To keep only the first would lose a true flag between the two.
-With that the seed passes on its own commit, and has 39 notices of `Resyncing` in place of 409. What remains is [`quick-majority`](../../docs/known-issues.md#found-by-a-review-with-no-test-yet).
+With that the seed passes on its own commit, and has 39 notices of `Resyncing` in place of 409. What remains is [`quick-majority`](../../docs/known-issues.md).
 
 ## Test
 
