@@ -5,7 +5,7 @@ use crate::lab::{Lab, until};
 use crate::openapi::Api;
 use crate::saves::{assert_refused, post};
 use ironfield_loadtest::cluster::disk;
-use ironfield_protocol::api::{Created, MatchStatus};
+use ironfield_protocol::api::{Cluster, Created, MatchStatus};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec, Replay};
 use ironfield_protocol::{MatchId, TurnNumber};
@@ -153,6 +153,9 @@ fn a_sealed_match_is_forked_only_with_its_players_named() {
     [2, 3].into_iter().for_each(|host| lab.start(host));
     until("it is sealed", || {
         lab.run(1, "admin accept-damage --all --yes");
+        // The fork has a key, so it needs the key group too, which may be sealed later.
+        let groups = api.try_get::<Cluster>("/v1/cluster")?.groups;
+        groups.iter().all(|it| it.stopped.is_none() && !it.stalled).then_some(())?;
         api.try_get::<MatchStatus>(&format!("/v1/matches/{id}"))?.cut_off
     });
     let attempt = || Some(post(&api, id, "fork", None, json!({}))).filter(|it| it.status != 503);
