@@ -227,6 +227,18 @@ async def store_outage(nemesis: Nemesis, how: str) -> AsyncIterator[None]:
     note("store outage", began, until=now(), how=how)
 
 
+async def upload_beside_forks(nemesis: Nemesis) -> None:
+    """A node has all the forks in progress that it allows, and they wait for the store. An upload must not."""
+    cell, backend, parent = nemesis.cell, nemesis.backend, nemesis.backend.rooms["late lies"]
+    node = nemesis.random.choice(cell.nodes)
+    for _ in range(4):
+        backend.spawn(cell.http(node, "POST", f"{parent.path}/fork", {"label": "unplayed"}))
+    await sleep(1)
+    replay = wire.invent_replay(parent.spec, 20)[0]
+    code, answer = await cell.http(node, "POST", "/v1/matches/from-replay", replay, timeout=2)
+    expect("Q138", code == 201, f"beside four forks that wait for the store, an upload got {code} {answer}")
+
+
 async def store_alone(nemesis: Nemesis, how: str) -> None:
     """The outage excuses nothing, and a leader that is killed during it only P8's 2 s."""
 
@@ -235,7 +247,8 @@ async def store_alone(nemesis: Nemesis, how: str) -> None:
             await sleep(14)
 
     outage = asyncio.create_task(fail())
-    await sleep(8)
+    await sleep(1)
+    await gather(sleep(7), upload_beside_forks(nemesis))
     host = nemesis.pick(nemesis.cell.hosts)
     async with nemesis.single(host):
         await nemesis.harm("kill", host, 3.0)

@@ -237,7 +237,7 @@ async fn fork(
     body: JsonText,
 ) -> Result<impl IntoResponse> {
     let request = body.parse::<ForkRequest>()?.with_body(body.parse()?)?;
-    let slot = node.limits.shares.take(api_key, Resource::Upload).await?;
+    let slot = node.limits.shares.take(api_key, Resource::Fork).await?;
     // It goes on if the caller hangs up, and keeps its slot, so that no fork is left half loaded.
     let fork = tokio::spawn(async move { (node.fork(id, key.as_deref(), request).await, slot).0 });
     fork.await.map_err(Error::unavailable)?.map(created)

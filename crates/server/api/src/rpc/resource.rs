@@ -20,13 +20,15 @@ pub enum Resource {
     /// A read of the feed that may wait for news.
     Wait,
     Upload,
+    /// Forks wait for the store, so they must not take the slots of uploads, which do not.
+    Fork,
     Download,
     /// An audit line about a request that was refused.
     RefusalLine,
 }
 
 impl Resource {
-    pub const ALL: [Resource; 11] = {
+    pub const ALL: [Resource; 12] = {
         use Resource::*;
         [
             Connection,
@@ -38,6 +40,7 @@ impl Resource {
             Search,
             Wait,
             Upload,
+            Fork,
             Download,
             RefusalLine,
         ]
@@ -57,7 +60,7 @@ impl Resource {
             Resource::Survey | Resource::Search => 32,
             // Each takes about 4 MiB of memory, and as much disk as its size. One that was compressed
             // with a larger Zstandard window needs that much memory too, up to 128 MiB.
-            Resource::Upload => 4,
+            Resource::Upload | Resource::Fork => 4,
             // Each takes about 4 MiB of memory, and at most as much disk as its size.
             Resource::Download => 16,
             Resource::RefusalLine => 100,
