@@ -1,8 +1,9 @@
 //! Drives the [`Archiver`] core: carries out its writes, and passes its verdicts on.
 
-use crate::{Archive, Blob, Cell, Name, Result, Source, checksum};
-use anyhow::{Context, anyhow};
+use crate::{Archive, Blob, Cell, Name, Result, Source, checksum, layout};
+use anyhow::{Context, anyhow, ensure};
 use futures_util::StreamExt;
+use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use ironfield_core_archive::{Archiver, Content, Effect, Ended};
 use ironfield_protocol::api::MatchStatus;
@@ -36,8 +37,14 @@ impl Default for Queue {
 impl Archive {
     /// Succeeds once the match's objects are safe.
     pub(crate) async fn ingest(&self, ended: Ended<Source>) -> Result<()> {
+        let [replay, status] = Name::of_match(&ended.status);
+        let names = ended.replay.as_ref().map(|_| replay).into_iter().chain([status]);
+        let paths = Vec::from_iter(names.map(|name| layout::path(self.store.cell, name)));
         self.submit(Request::Archive(Box::new(ended))).await?;
         self.save_heads().await;
+        // A store that goes back from now on lacks the batch. One that went back just before it lacks only these.
+        let are_there = try_join_all(paths.into_iter().map(|path| self.store.has(path))).await?;
+        ensure!(!are_there.contains(&false), "the store has lost an object that it had just taken");
         Ok(())
     }
 

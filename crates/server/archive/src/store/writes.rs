@@ -24,7 +24,7 @@ impl Store {
             stream => self.bucket()?.create(&layout::path(self.cell, name).into(), stream).await?,
         }
         self.proof.expected().has_written = true;
-        // A match's replay and status are followed by a batch, and one check after that covers all three.
+        // A match's replay and status are followed by a batch, and are looked for once that is stored.
         if name.match_id().is_none() || name.is_companion() {
             self.ensure_in_place().await?;
         }

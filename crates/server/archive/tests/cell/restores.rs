@@ -56,6 +56,41 @@ async fn a_store_that_has_lost_a_result_of_a_moment_ago_denies_nothing_at_any_ho
     .await;
 }
 
+/// The batch then goes to the restored store, which has every earlier batch and check-in.
+#[tokio::test]
+async fn a_match_is_not_released_if_the_store_goes_back_between_its_replay_and_its_batch() {
+    in_a_cell(async |cell| {
+        cell.site.back_up();
+        let (host, replay) = (cell.host(0), cell.site.file("replay"));
+        let restore = async {
+            while !replay.exists() {
+                tokio::task::yield_now().await;
+            }
+            cell.site.restore();
+        };
+        let (added, ()) = tokio::join!(host.add(9), restore);
+        assert!(added.is_err() || replay.exists(), "it is released with no replay");
+        until("its replicas have archived it", async || host.add(9).await.is_ok()).await;
+        assert!(replay.exists() && cell.site.file("json").exists());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_founding_that_could_not_be_recorded_at_first_is_recorded_later() {
+    let site = Site::new().await;
+    let foundings = site.plant("cells/0/foundings", "in the way");
+    let cell = &site.idle([None; 3]);
+    cell.work_during(async {
+        let has_failed = |it: String| it.contains("cannot write");
+        until("it has failed", async || cell.host(0).archive().problem().is_some_and(has_failed))
+            .await;
+        fs::remove_file(&foundings).unwrap();
+        until("it is recorded", async || foundings.join("0").exists()).await;
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_store_that_was_restored_while_every_host_was_down_denies_nothing() {
     let site = Site::new().await;
