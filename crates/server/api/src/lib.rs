@@ -170,6 +170,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         node.spawn(async |node| node.keep_announcing_cell().await);
         node.spawn(async |node| node.run_archive().await);
         node.spawn(|node| node.keep_archiving(jobs));
+        node.spawn(async |node| node.keep_noting_store_mark().await);
         node.spawn(async |node| node.keep_releasing_passes().await);
         node.spawn(async |node| node.await_catching_up().await);
         node.spawn(async |node| node.keep_decommissioning().await);

@@ -291,6 +291,7 @@ impl Driver {
                 }
                 Message::Damaged(id) => Input::SegmentDamaged(id),
                 Message::Done(done) => Input::Done(done),
+                Message::StoreMark(mark) => Input::StoreMark(mark),
                 Message::Call(call, caller) => {
                     if let Some((call, caller)) = self.listings.set_aside(call, caller) {
                         self.take_call(now, call, caller);

@@ -93,6 +93,11 @@ impl Handle {
         self.ask(&self.downloads, (), message).await.unwrap_or(Err(Refusal::Unavailable))
     }
 
+    /// Tells the host its store's mark, so that it stores its record again after `accept-archive` even if it is idle.
+    pub fn note_store_mark(&self, mark: u64) {
+        self.mailbox.post(Message::StoreMark(mark));
+    }
+
     /// The host's statistics, at most a few tenths of a second old.
     pub fn stats(&self) -> Stats {
         self.board.latest()

@@ -17,8 +17,8 @@ const STEPS: u32 = 12;
 /// The part of a host's note that says what its record must have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DueAge {
-    /// The mark of the store in which these ages are due, if the host has ever reached a store.
-    mark: Option<u64>,
+    /// The store's mark, while replicas wait because the record is overdue.
+    overdue_under: Option<u64>,
     latest: (Incarnation, Age),
     /// What `latest` was when the present incarnation began. The record is needed only for the replicas that have not
     /// taken part since, so a restart during a long wait for the store does not make it overdue.
@@ -34,11 +34,14 @@ impl DueAge {
         DueAge { latest: self.latest.max(age), ..self }
     }
 
-    /// What is due in the store that has this mark. `accept-archive` draws a new mark, and by that the operator accepts
-    /// the store with whatever records it has.
+    pub fn with_overdue_under(self, mark: Option<u64>) -> DueAge {
+        DueAge { overdue_under: mark, ..self }
+    }
+
+    /// What is due in the store that has this mark. `accept-archive` draws a new mark, which excuses the record only if
+    /// that was overdue already. An order that accepts an emptied or restored store says nothing about this disk.
     pub fn in_store(self, mark: u64) -> DueAge {
-        let kept = if self.mark.is_none_or(|it| it == mark) { self } else { DueAge::default() };
-        DueAge { mark: Some(mark), ..kept }
+        if self.overdue_under.is_some_and(|it| it != mark) { DueAge::default() } else { self }
     }
 }
 

@@ -114,7 +114,10 @@ pub struct Witness {
     recent_ages: RecentAges,
     /// The age that the store is known to hold.
     recorded: (Incarnation, Age),
-    /// Whether a replica awaited repair then, so that this age does not count against every disk.
+    /// The store's mark at its last answer, and at present. A store with a new mark may have lost the record.
+    answered_under: Option<u64>,
+    pub mark: Option<u64>,
+    /// Whether a replica awaited repair at the recorded age, so that it does not count against every disk.
     is_provisional: bool,
     /// Whether to store the record even if it has not changed, to show that this host can use the bucket.
     pub is_renewal_wanted: bool,
@@ -155,12 +158,14 @@ impl Witness {
         awaits_repair: bool,
     ) -> Option<Job> {
         let founding = wal.notes.register().founding?;
+        let has_new_mark = self.mark.is_some_and(|it| Some(it) != self.answered_under);
+        let is_renewal_wanted = self.is_renewal_wanted || has_new_mark;
         // Until this run's first sync, the age is that of files which a killed run may have left unsynced.
         let has_news = wal.is_logged(1)
             && wal.saved_age.1 > 0
             && (wal.saved_age > self.recorded
                 || wal.saved_age == self.recorded
-                    && (self.is_provisional && !awaits_repair || self.is_renewal_wanted));
+                    && (self.is_provisional && !awaits_repair || is_renewal_wanted));
         self.next_request.take_if(|at| now >= *at && (self.wait.is_some() || has_news))?;
         let history = wal.notes.register().ages.of(host).clone();
         let latest = DiskProgress { owned_up: wal.notes.owned_up(), history, saved: wal.saved_age };
@@ -190,13 +195,14 @@ impl Witness {
         self.next_request = Some(now + ASK_EVERY);
         let (StoredRecord { mark, bytes }, founding) = (stored?, wal.notes.register().founding?);
         let due = wal.notes.due_age().in_store(mark);
-        wal.set_due_age(due);
         let record =
             AgeRecord::decode(&bytes).filter(|it| (it.founding, it.host) == (founding, host));
         let was_read = self.wait.is_some();
         let is_overdue =
             due.at_start.1 > 0 && !record.as_ref().is_some_and(|it| it.has_reached(due.at_start));
         self.wait = (was_read && is_overdue && is_unproven).then_some(RecordWait::Overdue);
+        wal.set_due_age(due.with_overdue_under(self.wait.map(|_| mark)));
+        self.answered_under = Some(mark);
         let record = record?;
         let mut all = record.earlier.iter().chain([&record.latest]).cloned();
         (self.before_repair, self.during_repair) = (all.next()?, all.collect());

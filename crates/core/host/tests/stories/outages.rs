@@ -3,7 +3,7 @@
 use crate::cell::{Cell, Disk};
 use crate::sealing::seal;
 use crate::witness::*;
-use ironfield_core_host::{Call, Order, RecordWait, Refusal};
+use ironfield_core_host::{Call, Input, Order, RecordWait, Refusal};
 use ironfield_protocol::{MatchId, NodeId, PassGeneration, Seat};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -118,6 +118,61 @@ fn accept_archive_excuses_no_backup_that_a_record_exposes() {
     cell.store_mark += 1;
     restore(&mut cell, &backups);
     assert_is_exposed(&mut cell, id);
+}
+
+/// The hosts cannot read a store that has been emptied or restored until it has a new mark.
+#[test]
+fn the_order_that_accepts_an_emptied_store_does_not_accept_backups_too() {
+    let (mut cell, id) = playing();
+    cell.run_ms(LONG_MS);
+    let backups = cell.disks.clone();
+    cell.run_ms(5000);
+    (cell.age_records, cell.far_from_the_bucket) = (BTreeMap::new(), HOSTS.into());
+    restore(&mut cell, &backups);
+    assert_waits(&mut cell, RecordWait::Unread);
+    cell.store_mark += 1;
+    cell.far_from_the_bucket.clear();
+    assert_waits(&mut cell, RecordWait::Overdue);
+    assert!(seal(&mut cell, &HOSTS, id) > 1300);
+}
+
+#[test]
+fn an_order_from_between_the_backups_and_their_restore_does_not_accept_them() {
+    let (mut cell, _) = playing();
+    cell.run_ms(LONG_MS);
+    let backups = cell.disks.clone();
+    cell.store_mark += 1;
+    cell.run_ms(5000);
+    cell.age_records.clear();
+    restore(&mut cell, &backups);
+    assert_waits(&mut cell, RecordWait::Overdue);
+}
+
+#[test]
+fn a_power_cut_that_destroys_the_store_takes_one_order_for_the_store_and_one_for_the_disks() {
+    let (mut cell, _) = playing();
+    cell.run_ms(LONG_MS);
+    cell.age_records.clear();
+    reboot(&mut cell);
+    cell.store_mark += 1;
+    cell.run_ms(3000);
+    cell.store_mark += 1;
+    assert_plays_within(&mut cell, 9000);
+}
+
+#[test]
+fn idle_hosts_record_their_disks_again_in_a_store_that_has_a_new_mark() {
+    let mut cell = with_a_store(3, |it| it.compact_every = Duration::from_secs(600));
+    cell.run_ms(LONG_MS);
+    let before = cell.witness_requests;
+    cell.age_records.clear();
+    cell.store_mark += 1;
+    HOSTS.into_iter().for_each(|host| cell.give(host, Input::StoreMark(cell.store_mark)));
+    cell.run_ms(10_000);
+    assert_eq!((cell.age_records.len(), cell.witness_requests - before), (3, 3));
+    reboot(&mut cell);
+    cell.run_ms(5000);
+    assert_eq!(HOSTS.map(|host| cell.overview(host).record_wait), [None; 3]);
 }
 
 #[test]

@@ -162,6 +162,61 @@ fn an_emptied_store_does_not_let_backups_pass() {
 }
 
 #[test]
+fn the_order_that_accepts_an_emptied_store_does_not_accept_backups_too() {
+    let mut lab = Lab::new(false).with_cell("--record-due-within-s 1");
+    let id = lab.api(1).create_running("witnessed");
+    // Three seconds of turns give every disk a due age.
+    lab.api(1).status_once(id, |status| status.room.turns > 150);
+    back_up(&mut lab);
+    cut_power(&mut lab);
+    lab.store.empty().unwrap();
+    copy(&lab, "backup", "data");
+    (1..=3).for_each(|host| lab.start(host));
+    lab.await_problem(1, "does not find the cell's archive");
+    until("it is accepted", || lab.run(1, "admin accept-archive").status.success().then_some(()));
+    (1..=3).for_each(|host| {
+        lab.await_problem(1, &format!("Host {host} has rebooted, and its record"))
+    });
+    assert_eq!(lab.api(1).call(&format!("GET /v1/matches/{id}")).status, 503);
+
+    let order = format!("admin accept-damage {}", id.group());
+    until("it is sealed", || lab.run(1, &order).status.success().then_some(()));
+    let status = lab.api(1).status_once(id, |status| status.cut_off.is_some());
+    assert_eq!(status.cut_off.unwrap().reason, CutOffReason::Sealed);
+}
+
+#[test]
+fn idle_hosts_put_their_records_in_an_emptied_store_once_it_is_accepted() {
+    let lab = Lab::new(false).with_cell("");
+    let records = || {
+        let founding =
+            std::fs::read_dir(lab.store.objects().join("witness/0")).ok()?.next()?.ok()?;
+        let records = (1..=3).map(|host| std::fs::read(founding.path().join(host.to_string())));
+        records.collect::<Result<Vec<_>, _>>().ok()
+    };
+    until("the hosts are idle", || {
+        let before = records()?;
+        std::thread::sleep(Duration::from_secs(5));
+        (records()? == before).then_some(())
+    });
+    lab.store.empty().unwrap();
+    until("it is accepted", || lab.run(1, "admin accept-archive").status.success().then_some(()));
+    until("every host has a record", records);
+}
+
+#[test]
+fn a_cell_that_still_uses_format_3_names_its_wait_for_the_store_and_plays_on() {
+    let mut lab = Lab::new(false).with_hosts(["--format-max=3", "", ""]);
+    let id = lab.api(1).create_running("half upgraded");
+    lab.store.kill();
+    cut_power(&mut lab);
+    (1..=3).for_each(|host| lab.start(host));
+    (2..=3).for_each(|host| lab.await_problem(2, &format!("Host {host} has rebooted, and waits")));
+    lab.store.restart().unwrap();
+    lab.api(1).status_once(id, |status| status.leader.is_some());
+}
+
+#[test]
 fn a_true_power_cut_is_not_taken_for_backups_and_waits_only_for_the_store() {
     let mut lab = Lab::new(false);
     let address = plan_s3(&mut lab);

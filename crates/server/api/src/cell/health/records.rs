@@ -10,12 +10,12 @@ pub fn disks_are_vouched_for(evidence: &Evidence) -> Vec<Problem> {
             RecordWait::Unread => ProblemName::RecordUnread.says(format!(
                 "Host {host} has rebooted, and waits to read its record in the store, which shows whether its disk \
                  is a backup. A group whose other hosts rebooted too is stalled until then. Make the store reachable \
-                 from that host. If the store is gone for good, give the hosts a new one and run \
-                 `ironfield admin accept-archive`."
+                 from that host. If the store is gone for good, give the hosts a new one, run \
+                 `ironfield admin accept-archive`, and look at `health` again."
             )),
             RecordWait::Overdue => ProblemName::RecordOverdue.says(format!(
-                "Host {host} has rebooted, and its record in the store is too old to show whether its disk is a \
-                 backup. A group with two such hosts is stalled. If no disk was restored from a backup, run \
+                "Host {host} has rebooted, and its record in the store is missing or too old to show whether its \
+                 disk is a backup. A group with two such hosts is stalled. If no disk was restored from a backup, run \
                  `ironfield admin accept-archive`, and the matches resume. If one was, run \
                  `ironfield admin accept-damage --all`."
             )),

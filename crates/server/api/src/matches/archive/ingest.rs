@@ -81,9 +81,10 @@ impl Node {
             },
             ArchiveJob::Witness(mut job) => {
                 let store = archive.store();
+                // A mark that is drawn during the request may be that of another store.
+                let mark = store.mark_number();
                 let held = store.witness(job.founding, job.to_store.take()).await;
-                job.held =
-                    store.mark_number().zip(held).map(|(mark, bytes)| StoredRecord { mark, bytes });
+                job.held = mark.zip(held).map(|(mark, bytes)| StoredRecord { mark, bytes });
             }
             ArchiveJob::AnnounceSeals(mut job) => {
                 match archive.announce_seals(self.info.cell, job.groups.clone()).await {
@@ -100,6 +101,16 @@ impl Node {
                         tracing::warn!(%id, error = cause_of(&error), "cannot look for a match in the archive")
                     }
                 }
+            }
+        }
+    }
+
+    pub(crate) async fn keep_noting_store_mark(&self) {
+        let Ok(host) = self.host() else { return };
+        loop {
+            tokio::time::sleep(SCAN_GAP).await;
+            if let Some(mark) = host.archive.store().mark_number() {
+                host.core.note_store_mark(mark);
             }
         }
     }
