@@ -20,6 +20,7 @@ These were tried with OpenAPI Generator 7.29 for Go and C#, and with openapi-pyt
 
 - **Enums are inlined.** schemars names each one. Go's generator then makes a constant of each value, and `LEFT`, `PLAYER` and three more were declared twice.
 - **An integer is `int32` or `int64`.** Go's generator takes `uint64` for `int32`.
+- **No pattern has a comma.** It goes into a Go struct's tag, where Debian's validator takes it for a separator. No result could then be read from the feed.
 - **A replay is `application/octet-stream`,** since Python's generator skips a media type that it does not know.
 
 A seed has 64 bits and no sign, which OpenAPI cannot say:

@@ -152,7 +152,8 @@ impl MatchSpec {
                 }
             }
         }
-        fields["build"]["pattern"] = format!("^[A-Za-z0-9._+-]{{1,{BUILD_BYTES_MAX}}}$").into();
+        fields["build"]["pattern"] = "^[A-Za-z0-9._+-]+$".into();
+        fields["build"]["maxLength"] = BUILD_BYTES_MAX.into();
         fields["seat_bytes_per_s"].as_object_mut().map(|field| field.remove("default"));
         // OpenAPI has no unsigned integer. A client that took every seed for a signed one could not read the largest.
         let seed = schemars::json_schema!({

@@ -173,6 +173,8 @@ fn generators_of_clients_can_read_the_description() {
         }
         assert!(!is("number") || it["format"] == "double", "{at} would lose digits");
         assert!(!is("array") || it["items"].is_object(), "{at} does not say what it lists");
+        let has_comma = it["pattern"].as_str().is_some_and(|pattern| pattern.contains(','));
+        assert!(!has_comma, "{at} has a pattern that would split a Go struct's tag");
         if let Some(reference) = it["$ref"].as_str() {
             assert_eq!(reference.matches('/').count(), 3, "{at} refers to a part of a schema");
         }
