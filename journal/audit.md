@@ -2044,3 +2044,55 @@ Two scenarios failed first, since they had fallen behind the product:
 `fleet` still has 75 s between its deaths with folders. With 20 s, both removals wait (Q129), since folders are copied again only after a minute. We tried copying them after `replace_after_s`.
 Both hosts were then removed in 15 s, but their successors on empty disks waited for `accept-archive` (Q1). That was not traced, so the change was left out.
 One run of the unchanged build and scenario kept Q1 and Q129. It broke Q130 with a refused connection, apparently by asking the gateway that it had killed.
+
+## One store and the ledger of seats, from b7ac1e54 to 994651ff
+
+An independent review repeated the check on an optimised debug build. The machine's load was 90 to 190. **No turn changed, and no answer was wrong, in any run.** It found two faults of time, which are fixed:
+
+- A fork that was made just before the store hung gave its players nothing for 10 s. They now play from the seed after 2 s.
+- Four forks that waited for the store took all of a key's slots for uploads, so a create from a replay waited too. Forks now have slots of their own.
+
+| Commit | Held, with their seeds |
+|---|---|
+| b7ac1e54 | `seats` 41379, `flaky-bucket` 26131, `power-cuts` 21105, `three` 41250, `seal` 28867, `backups` 25497, `cells` 37476, `large-cell` 32259 |
+| 0cec27cc | `move-archive` 32595, `retire` 28906, `given-up` 33763, `upgrade` 17397, `fleet` 35675, `pairs` 29166, `sick-hosts` 36478, `churn` 31944, `old-disks` 14802 |
+| 78d54857 | `stale` 19771 and 601, `two-wiped` 10451, `two-old` 36113, `zone` 34315, `stormy-moves` 22105, `snapshots` 16392, `regions` 26311, `reports` 37963, `one` 34501, `mixed` 28655, `full-disks` 23531, `rack` 22151, `settings` 41397, `removals` 14106, `wrong-disks` 23478, `seal` 601 |
+| 994651ff, with the forks' slots | `power-cuts` 10116, `seal` 40371, `flaky-bucket` 36611, `three` 16147, `forks` 503 |
+
+The other scenarios were not run. These runs failed:
+
+| Commit | Run | Broke | Why |
+|---|---|---|---|
+| b7ac1e54 | `forks` 501 | P8, P10 to P12 | The fork's wait of 10 s. The rest was the script's: it did not record a suspension as a pause |
+| b7ac1e54 | `forks` 501 | | Stopped after 30 s, since that build had no `sealed=true` |
+| b7ac1e54 | `singles` 27865, `old-disks` 14802 | Q1, and in `singles` Q3 and Q24 | Stopped unfinished. Four runs shared one process session, as in (s), and the witness saw stalls for nearly all of the time |
+| b7ac1e54 | `upgrade` 17397 | P10, P13, P16, Q1 | Starved in the same way. An honest seat was dropped, so the colluders were a majority of those in play, which P16 does not cover |
+| b7ac1e54 | `churn` 31944, `old-disks` 14802 | Q1, Q63 | The scripts no longer gave `accept-damage --untraced` after two lost disks. `churn` also had 8 late turns |
+| b7ac1e54 | `singles` 27865 | P12, Q19 | 145 late turns. It also had no power cut yet, so it left P1 untried |
+| 0cec27cc | `singles` 27865 | P8, P10 to P12 | 48 late turns. The worst, of 2.3 s, came while the recorder itself stalled for 1.4 s |
+| 0cec27cc | `strangers` 18833, `large-cell` 32260 | P12 | 3 and 5 late turns, of about 0.3 s |
+| 0cec27cc | `rot` 39274 | | It held, but left P1 and P8 untried, as `strangers` did P1. Both are now excused from those, which `sick-hosts` and `singles` try |
+| 0cec27cc | `forks` 501 | Q12 | The check's mistake: a late copy of an assignment rightly got a 409, since its player had been replaced. The record holds with that mended |
+| 78d54857 | `forks` 501, 502 | Q138 | The forks' slots. 502 had a new step that provokes it, and broke in all three outages |
+| 994651ff | `forks` 501 | Q141 | The model's mistake: a fork that names its `players` gets no later substitute. The record holds with that mended |
+
+The witness's stalls explain every late turn that is counted above, but on so busy a machine they would explain most things. **`singles` and `strangers` have yet to hold,** and need a quiet machine.
+
+`doctor` caught all 13 doses on a record of `forks`. On `stale` 601 it could not try Q23, since that run resumed no match. On `seal` it missed one dose for Q114:
+every client of a sealed match is now told without a `Welcome`, and is owed no turns. That dose now also marks its client as welcomed.
+
+### What the merge of the two audits had lost
+
+| audit/independent required | After the merge | Now |
+|---|---|---|
+| No stall excuses a late turn | The witness could set one aside | Its scenarios are strict again |
+| Each script tries P1 to P18 | Only a whole run had to | Each does, but for those that it names |
+| 1,500 bots, which must still be there after the faults | 300 to 1,100, counted once before them | 1,500, counted after each fault of `singles` |
+| Fourteen kinds of single fault, each with a racing create and end, a whole cell in 30 s, and 300 ms for a drain | A random choice, with 60 s and no race | `singles` |
+| A gateway that joins late, and then loses power | Nothing | `singles` |
+| A single fault in `churn` and `large-cell` | Nothing | Restored |
+| Every replay from every host | Twice, from any node | From every node, for the first 40 matches |
+| `accept-loss` gets a 200. Every live match on both lost hosts is cut off, and its clients are told in 30 s | Any final answer, and one group's matches | Restored |
+
+Three differences remain. The bots stop after 60 to 130 s, where they ran throughout, since their own record is now checked and they give up in a long outage.
+`large-cell` has the lost hosts return with blank disks or with their own, by its seed, and not both. And Q4 allows one spare match across the seal of a key group, as the guarantees do.

@@ -177,7 +177,7 @@ DOSES_OF_A_SEAL = [
     ("Q112", lambda h, c: first(c, e="at stake", room=CUT).update(t=first(h, e="turn", room=CUT, n=1)["t"])),
     ("Q113", end_twice),
     ("Q114", unfeed_cut),
-    ("Q114", lambda h, c: first(c, e="bye", room=CUT, why="Ended").update(next=0)),
+    ("Q114", lambda h, c: first(c, e="bye", room=CUT, why="Ended").update(next=0, unwelcomed=False)),
     ("Q143", lambda h, c: [line.pop("seals", None) for line in c]),
 ]
 

@@ -13,7 +13,7 @@ class Change(NamedTuple):
     since: int  # A fork of at least this many turns has it.
     op: str
     player: str | None = None
-    turn: int | None = None  # of an assignment
+    turn: int | None = None  # of an assignment, or the earliest that a substitution can have had
 
 
 def outline(changes: list[Change]) -> Line:
@@ -41,16 +41,24 @@ def ledger(verdict: Any, name: str, until: float) -> list[list[Change]]:
     branch = of["branch"][0]
     turns, named = branch["turns"], branch["players"]
     inherited = ledger(verdict, branch["parent"], branch["t"]) if branch["parent"] else [[] for _ in named]
-    seats = [[change for change in changes if change.since <= turns] for changes in inherited]
 
-    def substitute(seat: int, player: str) -> None:
+    def inherit(changes: list[Change]) -> list[Change]:
+        """A later substitute takes over at the fork's turn, unless the fork names its players."""
+        kept = [change for change in changes if change.since <= turns]
+        later = [change for change in kept if change.op == "reissue" and (change.turn or 0) > turns]
+        carried = [] if named else [change._replace(turn=turns) for change in later]
+        return [change for change in kept if change not in later] + carried
+
+    seats = [inherit(changes) for changes in inherited]
+
+    def substitute(seat: int, player: str, turn: int) -> None:
         """A rewind to any turn of the former player's has the substitute."""
-        seats[seat].append(Change(max((it.since for it in seats[seat]), default=0), "reissue", player))
+        seats[seat].append(Change(max((it.since for it in seats[seat]), default=0), "reissue", player, turn))
 
     for seat, player in enumerate(named or []):
         present = outline(seats[seat])["player"]
         if player and present and player != present:
-            substitute(seat, player)
+            substitute(seat, player, turns)
         elif player != present:
             seats[seat].append(Change(turns, "name", player))
     events: list[Any] = next((file["events"] for file in of["file"] if "turns" in file), [])
@@ -58,7 +66,7 @@ def ledger(verdict: Any, name: str, until: float) -> list[list[Change]]:
     for order in (line for line in of["seat"] if line["t"] < until):
         seat, player = order["seat"], order["player"]
         if order["op"] == "reissue":
-            substitute(seat, player)
+            substitute(seat, player, order["turns"])
         elif order["op"] == "remove":
             seats[seat].append(Change((departures[seat] or [2**32]).pop(0) + 1, "remove"))
         elif answers := [call["turn"] for call in of["call"] if call.get("player") == player and is_done(call)]:

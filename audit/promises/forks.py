@@ -40,6 +40,7 @@ class Branch(Room):
         self.parent, self.body, self.chance = parent, body, random.Random(f"{name} {backend.seed}")
         self.log: dict[int, Any] = {n: parent.log[n] for n in range(turns)} if parent else {}
         self.suspension = False
+        self.unsure: set[int] = set()  # the turns at which a substitution may have been saved
         self.in_play: set[int] = set()
         self.seated: dict[int, Client] = {}
         self.joints: set[int] = parent.joints | {turns} if parent else set()  # where its line was forked
@@ -121,11 +122,12 @@ class Branch(Room):
         player = f"{op} {self.name} {self.top}"
         body = {"player": player, "ticket_ttl_s": TTL_S} if op != "remove" else {}
         body |= {"pass_generation": generation} if former else {"data": f"{self.top:08x}"}
-        note("seat", room=self.name, op=op, seat=seat, player=player)
+        note("seat", room=self.name, op=op, seat=seat, player=player, turns=(before := self.top + 1))
         request = "POST", f"{self.path}/seats/{seat}/{op}", body, {"Idempotency-Key": player}
         _, answer = await self.backend.insist(op, self, *request, seat=seat, player=player, revokes=generation)
         _, status = await self.backend.insist("status", self, "GET", self.path)
         self.seats = status["result"]["seats"]
+        self.unsure.update(range(before, status["room"]["turns"] + 1) if op == "reissue" else ())
         if former:  # It goes on trying its pass for a while, like a thief.
             asyncio.get_running_loop().call_later(2, self.seated.pop(seat).leave, True)
         if "pass" in answer:
@@ -171,7 +173,7 @@ class Branch(Room):
         """Half of the forks at a match's last turn substitute, open or fill a seat."""
         turns, body = self.pick_turn(), {}
         is_current = all(n < turns for n, turn in self.log.items() if {"Assigned", "Left"} & dict(turn.events).keys())
-        if is_current and turns > self.preloaded and self.chance.random() < 0.5:
+        if is_current and turns > self.preloaded and turns not in self.unsure and self.chance.random() < 0.5:
             seat, players = self.chance.randrange(1, SEATS), [it["player"] for it in self.seats]
             may_name = self.seats[seat]["open"] or seat in self.seated and self.substitutable(seat)
             may_open = len(self.seated.keys() - {seat}) > 1
