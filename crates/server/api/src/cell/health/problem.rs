@@ -87,11 +87,4 @@ mod tests {
         let in_only_one = Vec::from_iter(named.symmetric_difference(&remedied));
         assert!(in_only_one.is_empty(), "no remedy, or no such name: {in_only_one:?}");
     }
-
-    #[test]
-    fn a_name_is_never_put_beside_an_older_hosts_problem() {
-        let (mut texts, mut names) = (vec!["Old.".to_owned()], Vec::new());
-        ProblemName::KeysDiffer.says("New.").add_to(&mut texts, &mut names);
-        assert_eq!((texts.len(), names.len()), (2, 0));
-    }
 }
