@@ -120,6 +120,21 @@ fn a_batch_that_has_expired_is_not_waited_for_after_the_cells_time_has_been_behi
         lab.await_members(1, 3);
     };
     ["a", "b", "c", "d"].into_iter().for_each(|label| _ = archive_a_match(&lab, label));
+    // Each host saves the newest batch that it knows of, and takes a store without it for a restored one.
+    // So none may have saved a batch that has a successor, like the one that is deleted below.
+    until("the hosts have saved the newest batch", || {
+        let anchor = |host| {
+            let saved = fs::read(lab.path(&format!("data-{host}/feed-heads"))).ok()?;
+            let saved: serde_json::Value = serde_json::from_slice(&saved).ok()?;
+            let batch = &saved["anchor"]["batch"]["Batch"];
+            Some((batch["stream"].as_u64()?, batch["number"].as_u64()?))
+        };
+        let is_newest = |(stream, number): (u64, u64)| {
+            let next = format!("feed/0/{stream}/0/{}.json", number + 1);
+            !lab.store.objects().join(next).exists()
+        };
+        (1..=3).all(|host| anchor(host).is_some_and(is_newest)).then_some(())
+    });
     // A month later, a sweep deletes a batch that another still names.
     restart_all(&mut lab, MONTH_S);
     let second = objects(&lab.store.objects()).into_keys().find(|it| it.ends_with("0/1.json"));
