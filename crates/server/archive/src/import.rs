@@ -3,7 +3,7 @@
 //! Each host of a cell kept its own folder, with most objects in three of them. An object is stored if its sound copies
 //! agree, and is then read back. Nothing in the store is ever replaced, so an import can be repeated at any point.
 
-use crate::bucket::{Bucket, Uploads, cause_of};
+use crate::bucket::{Bucket, Uploads, cause_of, unless_missing};
 use crate::layout::{self, CELLS, FEED, REPLAYS};
 use crate::{Blob, Checksum, Name, Result, blocking, checksum, streaming};
 use anyhow::{Context, anyhow, ensure};
@@ -62,6 +62,7 @@ pub async fn import(
     let bucket =
         Bucket::at(url, keys, probe.into(), Uploads::new(layout::UPLOADS.into(), "import".into()))?;
     let copy_all = async {
+        files.ensure_no_other_owner(&bucket).await?;
         bucket.ensure_writable().await?;
         // A founding keeps a new cell from giving out the ids of the imported matches again.
         for key in &files.foundings {
@@ -86,6 +87,10 @@ struct Files {
     replays: BTreeSet<String>,
     feed: BTreeSet<String>,
     foundings: BTreeSet<String>,
+    /// The cells that have objects.
+    cells: BTreeSet<CellId>,
+    /// The cluster that they belong to, if the keys or a folder name it.
+    cluster: Option<String>,
 }
 
 impl Files {
@@ -95,9 +100,15 @@ impl Files {
         for folder in folders {
             let shown = folder.display();
             folder.read_dir().with_context(|| format!("cannot read {shown}"))?;
+            let (replays, feed) = (keys_in(folder, REPLAYS)?, keys_in(folder, FEED)?);
+            let objects = replays.iter().chain(&feed).filter_map(|key| object_at(key));
+            let cells = BTreeSet::from_iter(objects.map(|(cell, _)| cell));
+            // A host put a canary in its folder even if no match ever ended.
             ensure!(
-                [REPLAYS, FEED, CELLS, "hosts"].iter().any(|it| folder.join(it).exists()),
-                "{shown} is not an archive folder: it has no `{REPLAYS}`, `{FEED}` or `{CELLS}`"
+                !cells.is_empty()
+                    || keys_in(folder, "hosts")?.iter().any(|key| key.ends_with("/canary")),
+                "{shown} is not an archive folder: it has no file that a host wrote. Nothing was \
+                 imported"
             );
             for key in keys_in(folder, CELLS)? {
                 match Vec::from_iter(key.split('/'))[..] {
@@ -115,10 +126,27 @@ impl Files {
                     _ => {}
                 }
             }
-            files.replays.extend(keys_in(folder, REPLAYS)?);
-            files.feed.extend(keys_in(folder, FEED)?);
+            files.cells.extend(cells);
+            files.replays.extend(replays);
+            files.feed.extend(feed);
         }
-        Ok(files)
+        Ok(Files { cluster, ..files })
+    }
+
+    /// Fails if another cluster keeps one of these cells in the store, since its feed would then give these results.
+    async fn ensure_no_other_owner(&self, bucket: &Bucket) -> Result<()> {
+        let Some(cluster) = &self.cluster else { return Ok(()) };
+        for &cell in &self.cells {
+            let mark = bucket.objects.get(&layout::mark_path(cell).into()).await;
+            if let Some(mark) = unless_missing(mark)? {
+                ensure!(
+                    mark.bytes().await?.starts_with(cluster.as_bytes()),
+                    "the store has the archive of another cluster than {cluster}. Nothing was \
+                     imported"
+                );
+            }
+        }
+        Ok(())
     }
 }
 
@@ -136,12 +164,15 @@ fn keys_in(folder: &Path, section: &str) -> Result<Vec<String>> {
     Ok(keys)
 }
 
+/// The object that a file holds and its cell, if any release has written such a name.
+fn object_at(key: &str) -> Option<(CellId, Name)> {
+    let cell = key.split('/').nth(1)?.parse().ok()?;
+    let name = layout::name_at(cell, key).filter(|&name| layout::path(cell, name) == key)?;
+    Some((cell, name))
+}
+
 async fn import_one(bucket: &Bucket, folders: &[PathBuf], key: String) -> Result<Outcome> {
-    let cell = key.split('/').nth(1).and_then(|cell| cell.parse::<CellId>().ok());
-    let name = cell.and_then(|cell| {
-        layout::name_at(cell, &key).filter(|&name| layout::path(cell, name) == key)
-    });
-    let Some(name) = name else {
+    let Some((_, name)) = object_at(&key) else {
         return Ok(Outcome { key, fate: Fate::NotAnObject, damaged: vec![] });
     };
     let paths = Vec::from_iter(folders.iter().map(|folder| folder.join(&key)));

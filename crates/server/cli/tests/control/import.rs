@@ -112,12 +112,31 @@ fn an_import_names_what_it_cannot_settle_and_replaces_nothing() {
 }
 
 #[test]
+fn an_import_adds_nothing_to_the_archive_of_another_cluster() {
+    let lab = lab_with("formats/3/disks.tar.gz");
+    let mark = lab.store.objects().join("cells/0/mark");
+    fs::create_dir_all(mark.parent().unwrap()).unwrap();
+    fs::write(&mark, "0123456789abcdef 0000000000000001\n").unwrap();
+    let (status, said) = import(&lab, &FOLDERS);
+    assert!(status == 2 && said.contains("the archive of another cluster"), "{said}");
+    assert_eq!(contents(&lab.store.objects()).len(), 1);
+
+    fs::write(&mark, format!("{} 0000000000000001\n", lab.keys.cluster().unwrap())).unwrap();
+    assert_eq!(import(&lab, &FOLDERS).0, 0);
+}
+
+#[test]
 fn a_wrong_folder_or_a_dead_store_stops_an_import() {
     let (lab, other) = (lab_with("formats/3/disks.tar.gz"), lab_with("formats/2/disks.tar.gz"));
     let foreign = other.path(FOLDERS[0]);
+    fs::create_dir_all(lab.path("game/replays")).unwrap();
+    fs::write(lab.path("game/replays/final.rep"), "").unwrap();
+    fs::create_dir_all(lab.path("hollow/feed/0")).unwrap();
     for (folder, words) in [
         ("missing", "cannot read missing"),
         ("data-1", "is not an archive folder"),
+        ("game", "is not an archive folder"),
+        ("hollow", "is not an archive folder"),
         (foreign.to_str().unwrap(), "belongs to the cluster"),
     ] {
         let (status, said) = import(&lab, &[FOLDERS[0], folder]);

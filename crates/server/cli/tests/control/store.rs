@@ -407,7 +407,8 @@ fn the_store_and_its_clients_trust_only_their_own_clusters_keys() {
     let (lab, other) = (Lab::new(false), Lab::new(false));
     lab.store.restart().unwrap();
     let import_with = |keys: &Path| {
-        fs::create_dir_all(lab.path("folder/replays")).unwrap();
+        fs::create_dir_all(lab.path("folder/hosts/0/1")).unwrap();
+        fs::write(lab.path("folder/hosts/0/1/canary"), "").unwrap();
         let mut command = Command::new(BINARY);
         command.args(["archive", "import", "folder", "--archive", &lab.store.url(), "--keys"]);
         command.arg(keys).current_dir(lab.path("")).output().unwrap()
