@@ -53,9 +53,11 @@ struct Pinned {
 
 impl Saves {
     /// Takes a room's request for space, and returns whether that is granted at once. Otherwise it waits for
-    /// [`grant`](Self::grant). It takes the place, in the queue too, of any request that the room has made before.
+    /// [`grant`](Self::grant). It replaces the room's last request, and keeps that one's place only if it was still
+    /// waiting. Otherwise a room whose uploads keep failing would hold its space for ever.
     pub fn reserve(&mut self, now: Time, room: MatchId, len: usize) -> bool {
-        let (since, budget) = (self.unreserve(room).unwrap_or(now), budget_of(len));
+        let waiting = self.unreserve(room).filter(|it| !it.is_granted);
+        let (since, budget) = (waiting.map_or(now, |it| it.since), budget_of(len));
         self.reservations.insert(room, Reservation { len, since, is_granted: false });
         self.queues[budget].insert((since, room));
         self.queues[budget].first() == Some(&(since, room)) && self.grant_in(budget).is_some()
@@ -77,17 +79,18 @@ impl Saves {
         Some(room)
     }
 
-    /// Ends a room's reservation, and returns when that was asked for.
-    fn unreserve(&mut self, room: MatchId) -> Option<Time> {
-        let Reservation { len, since, is_granted } = self.reservations.remove(&room)?;
+    /// Ends a room's reservation, and returns it.
+    fn unreserve(&mut self, room: MatchId) -> Option<Reservation> {
+        let ended @ Reservation { len, since, is_granted } = self.reservations.remove(&room)?;
         self.queues[budget_of(len)].remove(&(since, room));
         self.used[budget_of(len)] -= if is_granted { len } else { 0 };
-        Some(since)
+        Some(ended)
     }
 
     /// Keeps a snapshot in its room's reserved space. Returns the older one that was waiting, which is dropped.
     pub fn pin(&mut self, now: Time, task: SnapshotTask, packed: Bytes) -> Option<SnapshotTask> {
-        let (since, older) = (self.unreserve(task.room).unwrap_or(now), self.unpin(task.room));
+        let since = self.unreserve(task.room).map_or(now, |it| it.since);
+        let older = self.unpin(task.room);
         let since = older.as_ref().map_or(since, |it| it.since);
         self.keep(Pinned { task, packed, since, due: now, tried_at: None });
         older.map(|it| it.task)

@@ -12,6 +12,7 @@ use std::time::Duration;
 const LEADER: NodeId = NodeId(1);
 const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const BUDGET: u64 = 192 << 20;
+const STALLERS_LEN: u32 = (BUDGET / 3) as u32 - (400 << 10);
 const SNAPSHOT_EVERY: u32 = 20;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -29,6 +30,8 @@ struct Scene {
     state: (Digest, u32),
     packed: Vec<u8>,
     duels: BTreeMap<MatchId, FeedId>,
+    /// The duels whose seats claim a third of the budget, and never upload.
+    stallers: Vec<MatchId>,
     uploads: usize,
     open: Vec<(NodeId, Job)>,
     /// How many writes of results and snapshots have begun.
@@ -51,6 +54,7 @@ impl Scene {
             state,
             packed,
             duels: BTreeMap::new(),
+            stallers: Vec::new(),
             uploads: 0,
             open: Vec::new(),
             tries: 0,
@@ -121,6 +125,7 @@ impl Scene {
         let vouch = |(&id, &feed): (&MatchId, &FeedId)| {
             let turn = (self.status(id).room.turns - 1) / SNAPSHOT_EVERY * SNAPSHOT_EVERY;
             let (digest, len) = self.state;
+            let len = if self.stallers.contains(&id) { STALLERS_LEN } else { len };
             let action = Action::Vouch(SnapshotClaim { turn, hash: 7.into(), digest, len });
             for seat in [Seat(0), Seat(1)] {
                 self.cell.tell(self.leader_of(id), &ToHost::Act { feed, seat, action });
@@ -174,7 +179,7 @@ impl Scene {
     }
 
     fn upload_what_is_wanted(&mut self) {
-        for (&id, &feed) in &self.duels {
+        for (&id, &feed) in self.duels.iter().filter(|it| !self.stallers.contains(it.0)) {
             for (seat, turn) in self.cell.other_feeds.insert(feed, Vec::new()).unwrap() {
                 let (packed_len, bytes) = (self.packed.len() as u32, &self.packed[..]);
                 let action = Action::Upload { turn, packed_len, offset: 0, bytes };
@@ -266,6 +271,18 @@ fn the_budget_is_freed_when_a_save_is_given_up_its_match_ends_or_another_host_le
         scene.run_s(20, |_, _| Refused);
         assert_eq!(scene.cell.stats(LEADER).unarchived_snapshot_bytes, 0);
     }
+}
+
+#[test]
+fn matches_whose_uploads_fail_again_and_again_keep_no_other_from_being_saved() {
+    let mut scene = Scene::new(1 << 20);
+    scene.start_duels(4);
+    scene.stallers = scene.duels.keys().copied().take(3).collect();
+    for _ in 0..30 {
+        scene.save_all();
+        scene.run_s(2, |_, _| Stored);
+    }
+    assert!(scene.saved()[3] > 0, "the other match was never saved");
 }
 
 #[test]
