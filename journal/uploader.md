@@ -72,6 +72,7 @@ The verdict stays for the run, or a later try would pass by chance. Archiving go
 - A reservation lasts while its seat uploads. Colluding players of three matches with states of 64 MiB can delay a host's other large saves by dripping, for one search at a time.
   At first a room that asked again kept its place at the head of the queue, so three matches that were saved every 2 s and never uploaded kept a fourth from being saved at all. It now goes to the back.
   Small saves, results and evidence do not wait for them.
+- In a quiet cell, a result that the store always refuses makes each of its leaders stand aside in turn. With a match ending every 20 or 60 s on each host, a story counted 30 handovers in ten minutes, and none at 5 s. No turn was late, and every other result was archived.
 - A read that the store swallows takes 20 s to fail.
 - A seat is asked for evidence even while that budget is full.
 - A download of a live match, and one from the store through the API, still use a temporary file. They stop at the disk's reserve.
