@@ -2057,7 +2057,7 @@ An independent review repeated the check on an optimised debug build. The machin
 | b7ac1e54 | `seats` 41379, `flaky-bucket` 26131, `power-cuts` 21105, `three` 41250, `seal` 28867, `backups` 25497, `cells` 37476, `large-cell` 32259 |
 | 0cec27cc | `move-archive` 32595, `retire` 28906, `given-up` 33763, `upgrade` 17397, `fleet` 35675, `pairs` 29166, `sick-hosts` 36478, `churn` 31944, `old-disks` 14802 |
 | 78d54857 | `stale` 19771 and 601, `two-wiped` 10451, `two-old` 36113, `zone` 34315, `stormy-moves` 22105, `snapshots` 16392, `regions` 26311, `reports` 37963, `one` 34501, `mixed` 28655, `full-disks` 23531, `rack` 22151, `settings` 41397, `removals` 14106, `wrong-disks` 23478, `seal` 601 |
-| 994651ff, with the forks' slots | `power-cuts` 10116, `seal` 40371, `flaky-bucket` 36611, `three` 16147, `forks` 503 |
+| 994651ff, with the forks' slots | `power-cuts` 10116, `seal` 40371, `flaky-bucket` 36611, `three` 16147, `forks` 503 and 504, `strangers` 18833 |
 
 The other scenarios were not run. These runs failed:
 
@@ -2075,8 +2075,9 @@ The other scenarios were not run. These runs failed:
 | 0cec27cc | `forks` 501 | Q12 | The check's mistake: a late copy of an assignment rightly got a 409, since its player had been replaced. The record holds with that mended |
 | 78d54857 | `forks` 501, 502 | Q138 | The forks' slots. 502 had a new step that provokes it, and broke in all three outages |
 | 994651ff | `forks` 501 | Q141 | The model's mistake: a fork that names its `players` gets no later substitute. The record holds with that mended |
+| 994651ff | `singles` 27865 | P12 | Two players got one turn 252 ms late, where 250 are allowed |
 
-The witness's stalls explain every late turn that is counted above, but on so busy a machine they would explain most things. **`singles` and `strangers` have yet to hold,** and need a quiet machine.
+The witness's stalls explain every late turn that is counted above, but on so busy a machine they would explain most things. **`singles` has yet to hold,** and needs a quiet machine.
 
 `doctor` caught all 13 doses on a record of `forks`. On `stale` 601 it could not try Q23, since that run resumed no match. On `seal` it missed one dose for Q114:
 every client of a sealed match is now told without a `Welcome`, and is owed no turns. That dose now also marks its client as welcomed.
