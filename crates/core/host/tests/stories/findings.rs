@@ -8,7 +8,7 @@ use ironfield_protocol::client::{Action, Stall};
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::line::{Endpoint, Sample, Transport};
 use ironfield_protocol::registration::{Policy, Registration};
-use ironfield_protocol::timeline::{Blame, Finding, FindingKind as Kind, TimelineReport};
+use ironfield_protocol::timeline::{Blame, Cause, Finding, FindingKind as Kind, TimelineReport};
 use ironfield_protocol::upstream::{FeedId, ToHost};
 use ironfield_protocol::{
     CellId, MatchId, MatchSpec, NodeId, PassGeneration, Seat, StateHash, Time,
@@ -410,4 +410,55 @@ fn players_who_never_came_are_found_and_open_seats_are_not() {
     assert_eq!((absent.seat, absent.player.as_deref()), (Some(Seat(3)), Some("dan")));
     let open = Vec::from_iter(story.report().seats.iter().map(|it| it.open));
     assert_eq!(open, [false, false, true, false, true]);
+}
+
+/// The edge has handed the turn to its machine on time, which sends no packet for a moment. Both players use that edge.
+#[test]
+#[should_panic(expected = "a player is blamed for a fault of its edge")]
+fn players_are_not_blamed_when_their_edges_machine_briefly_sends_nothing() {
+    let mut story = Story::new();
+    let turn = story.turns();
+    story.run_ms(300);
+    [Seat(0), BOB].into_iter().for_each(|seat| story.report_stall(seat, turn, 300));
+    story.run_ms(3000);
+    let findings = story.report().findings;
+    assert_ne!(findings, [], "the stalls are not found");
+    let is_fair = findings.iter().all(|it| it.blame == Blame::Servers);
+    assert!(is_fair, "a player is blamed for a fault of its edge: {findings:#?}");
+}
+
+#[test]
+#[should_panic(expected = "the servers are blamed for a player's outage")]
+fn a_players_own_outage_stays_its_own_though_the_leader_dies_just_after_it_begins() {
+    let mut story = Story::new();
+    let turn = story.turns();
+    story.disconnect(BOB, 0);
+    story.run_ms(200);
+    story.kill_the_leader();
+    story.run_ms(7800);
+    story.connect(BOB);
+    story.run_ms(100);
+    story.report_stall(BOB, turn, 9100);
+    story.run_ms(5000);
+    let report = story.report();
+    let [stall] = &report.seats[1].stalls[..] else { panic!("{report:#?}") };
+    assert_eq!(stall.cause, Cause::Player, "the servers are blamed for a player's outage");
+    let [lost, _] = story.found([Kind::ConnectionLost, Kind::Failover]);
+    assert_eq!(lost.blame, Blame::Line);
+}
+
+#[test]
+#[should_panic(expected = "a dead line has no finding")]
+fn a_dead_line_is_found_though_a_new_client_replaces_it_within_two_seconds() {
+    let mut story = Story::new();
+    let conn = story.players[1].conn.unwrap();
+    story.players[1].is_silent = true;
+    story.run_ms(1500);
+    story.connect(BOB);
+    story.run_ms(100);
+    // An edge reports no silence that is too short for a missed ping.
+    story.tell(|feed| ToHost::Detach { feed, seat: BOB, conn, silent_ms: 0 });
+    story.run_ms(8000);
+    assert_ne!(story.report().findings, [], "a dead line has no finding");
+    story.found([Kind::ConnectionLost]);
 }
