@@ -57,6 +57,8 @@ pub struct Expected {
     pub check_in: Option<String>,
     /// Whether this host has stored an object since.
     pub has_written: bool,
+    /// Whether the latest check found one of these missing. The standing follows only after a review.
+    pub has_failed_check: bool,
 }
 
 impl Proof {
@@ -111,6 +113,7 @@ impl Store {
         let (mark, lost, has_check_in) =
             tokio::try_join!(self.read_mark(), self.first_lost(anchor), self.has_check_in())?;
         let is_in_place = mark == Some(own) && lost.is_none() && has_check_in;
+        self.proof.expected().has_failed_check = !is_in_place;
         if !is_in_place {
             self.proof.review.notify_one();
         }

@@ -18,6 +18,10 @@ impl Store {
         self.ensure_is_confirmed()?;
         let has_checked_in = expected.check_in.is_some() || expected.standing == Standing::Alone;
         ensure!(has_checked_in, "this host has yet to check in with the store");
+        // A batch in an emptied store would name earlier ones, which would still be missed after `accept-archive`.
+        if expected.has_failed_check {
+            self.ensure_in_place().await?;
+        }
         match source.into() {
             Source::Blob(blob) => self.create(name, blob).await?,
             // It is checked as it is made. If its name is taken, the next try will find what is there.
