@@ -612,3 +612,14 @@ The commit is f3cbd676 unless another is named. `--all` had 53 modes until 775c9
 | 10003739 of `plain,gentle,commands` (9a2c5a3b) | The only running host accepted a loss, and had missed an earlier `give-up --undo`. | [The undo won](bugs/an-earlier-undo-outranks-an-accepted-loss.md). |
 | 10009130 of `churn,backups` (9a2c5a3b) | Three seats returned and confirmed nothing. Apparently they were far behind, and a fourth stayed away. | `snapshots-confirm-nothing`. |
 | 10018809 of `plain,losses,forget` (9a2c5a3b) | A segment's only sound copy was on a host that was off, and whose loss had been accepted. A spectator was told that it is lost. | The check is wrong, and unchanged: it counts that host's disk. |
+
+## A sweep with one store
+
+At 7d3bafd5, `--all --first 31001000 --count 20000` passed 19,998 seeds. No turn was lost or changed.
+
+| Seed | Failure | Verdict |
+|---|---|---|
+| 31006296 of `hangs,gray` | A stall in the timeline ends 33 ms late | New, and part of `timeline-misjudges-a-stall` |
+| 31018554 of `plain,backups` | A match does not resume | `snapshots-confirm-nothing` |
+| 7465 of `plain,departures,losses,forget`, from another run | A machine lacks a segment for good | New: `stale-voter-withholds-a-segment`. With the check of `voters` in `catch_up_if_awaited` bypassed, that seed passed, and so did 1,499 of seeds 7000 to 8499 |
+| 7193 of that mix, which is the other one, and also fails without the bypass | A create never ends | By its log `sealed-keys-await-a-link`; not traced |
