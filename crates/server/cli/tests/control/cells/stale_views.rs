@@ -284,7 +284,12 @@ fn assert_cells_are_unconfirmed(lab: &Lab, node: u32) {
 fn a_cell_that_was_added_beside_an_emptied_etcd_gives_no_answer_as_whole() {
     let (mut lab, etcd, ports) = league(&[""]);
     lab.api(11).create_running("old");
-    (11..=13).for_each(|id| await_saved_contact(&lab, id, 11));
+    // Otherwise `admin init` would be lost with etcd, and the cluster would rightly ask for it again.
+    until("the old cell has saved that it is confirmed", || {
+        let saved = |id| std::fs::read_to_string(lab.path(&format!("data-{id}/registry")));
+        let is_confirmed = |id| saved(id).is_ok_and(|it| it.contains("\"is_provisional\": false"));
+        (11..=13).all(is_confirmed).then_some(())
+    });
     (11..=13).for_each(|id| lab.kill(id));
     drop(etcd);
     let _etcd = start_etcd(&lab, "emptied-etcd", ports);
