@@ -10,6 +10,9 @@
 //! `docs/replay.md` describes it for a reader in another language. A [`Replay`] is held in memory;
 //! servers use `stream` instead.
 
+// WebAssembly has no Zstandard, and so writes no files.
+#![cfg_attr(target_family = "wasm", allow(dead_code))]
+
 #[cfg(feature = "internal")]
 pub mod stream;
 
@@ -20,7 +23,6 @@ use crate::signal::Recipients;
 use crate::turn::Turn;
 use crate::{Link, MatchId, MatchResult, MatchSpec, Remarks, SpecError, TurnNumber, WonSnapshot};
 use serde::{Deserialize, Serialize};
-use std::io::Read;
 
 /// The `Content-Type` of a replay file.
 pub const MEDIA_TYPE: &str = "application/vnd.ironfield.replay";
@@ -103,6 +105,10 @@ pub enum ReplayError {
     /// This turn follows the one that holds `Ended`.
     #[error("turn {0} comes after the match's last turn")]
     AfterEnd(TurnNumber),
+    /// The body is compressed, and WebAssembly has no Zstandard.
+    #[cfg(target_family = "wasm")]
+    #[error("the replay is compressed: download it with ?codec=plain")]
+    Compressed,
 }
 
 /// Checks that turns are well-formed, consecutive from 0 and chained to a match's seed.
@@ -175,16 +181,9 @@ impl Replay {
     /// Checks a whole file, and unpacks no more than `body_bytes_max` in doing so.
     pub fn read(file: &[u8], body_bytes_max: usize) -> Result<Replay, ReplayError> {
         let (Preamble { codec, encoded_result }, packed) = open(file)?;
-        let mut unpacked = Vec::new();
         let mut body = match codec {
             Codec::Plain => packed,
-            Codec::Zstd => {
-                let limit = (body_bytes_max as u64).saturating_add(1);
-                zstd::Decoder::with_buffer(packed)
-                    .and_then(|decoder| decoder.take(limit).read_to_end(&mut unpacked))
-                    .map_err(|_| ReplayError::Packing)?;
-                &unpacked
-            }
+            Codec::Zstd => &unpack(packed, (body_bytes_max as u64).saturating_add(1))?,
         };
         if body.len() > body_bytes_max {
             return Err(ReplayError::TooLong(body_bytes_max));
@@ -202,6 +201,7 @@ impl Replay {
     }
 
     /// The replay as a file.
+    #[cfg(not(target_family = "wasm"))]
     pub fn write(&self, codec: Codec) -> Vec<u8> {
         let mut body = Vec::new();
         frame::put(&mut body, &self.header);
@@ -387,6 +387,21 @@ fn take_if_present<'a, T: Deserialize<'a> + Default>(
         return Ok(T::default());
     }
     frame::take_value(bytes).map_err(|_| ReplayError::Result)
+}
+
+#[cfg(not(target_family = "wasm"))]
+fn unpack(packed: &[u8], limit: u64) -> Result<Vec<u8>, ReplayError> {
+    use std::io::Read;
+    let mut unpacked = Vec::new();
+    zstd::Decoder::with_buffer(packed)
+        .and_then(|decoder| decoder.take(limit).read_to_end(&mut unpacked))
+        .map_err(|_| ReplayError::Packing)?;
+    Ok(unpacked)
+}
+
+#[cfg(target_family = "wasm")]
+fn unpack(_: &[u8], _: u64) -> Result<Vec<u8>, ReplayError> {
+    Err(ReplayError::Compressed)
 }
 
 /// Checks a whole file's checksum, and returns its preamble and its packed body.

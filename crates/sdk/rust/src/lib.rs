@@ -9,9 +9,12 @@
 #![deny(missing_docs)]
 // Only `client` and `socket` may use a clock, I/O or a thread. clippy.toml has the list.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+// Some of the session serves only the datagram transport.
+#![cfg_attr(not(feature = "sockets"), allow(dead_code))]
 
 mod adjudication;
 mod caches;
+#[cfg(feature = "sockets")]
 #[expect(clippy::disallowed_types, reason = "it drives the session")]
 mod client;
 mod determinism;
@@ -28,6 +31,7 @@ mod request;
 mod route;
 mod saved_states;
 mod session;
+#[cfg(feature = "sockets")]
 #[expect(clippy::disallowed_methods, clippy::disallowed_types, reason = "it drives the session")]
 mod socket;
 mod stalls;
@@ -39,16 +43,20 @@ pub use adjudication::{
     AdjudicationError, FormerOccupant, Ruling, adjudicate, adjudicate_regardless,
 };
 pub use caches::Fetch;
-pub use client::{Client, Options};
 pub use determinism::{Game, Nondeterminism, check_determinism};
 pub use ironfield_protocol::parts::PartsError;
-pub use ironfield_transport_tls::trust::Trust;
 pub use notice::{Failure, Notice, SendError, Stats, WrongPass};
 pub use output::{ConnId, Effect};
 pub use request::{Request, SavedTurn};
 pub use saved_states::SavedState;
 pub use session::{Config, SeatStats, Session, Signal, SignalError};
-pub use socket::Transport;
+
+#[cfg(feature = "sockets")]
+pub use {
+    client::{Client, Options},
+    ironfield_transport_tls::trust::Trust,
+    socket::Transport,
+};
 
 #[cfg(feature = "test-hooks")]
 pub use {
