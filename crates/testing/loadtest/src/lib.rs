@@ -17,6 +17,7 @@ mod bot;
 pub mod cli;
 mod clock;
 pub mod cluster;
+mod command_waits;
 mod context;
 mod histogram;
 mod history;

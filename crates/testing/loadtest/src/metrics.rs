@@ -38,6 +38,7 @@ metrics! {
     reconnects_max: Option<f64>,
     bystander_gap_max_ms: Option<f64>,
     bystander_command_p99_ms: Option<f64>,
+    bystander_worst_second_p99_ms: Option<f64>,
     return_gap_max_ms: Option<f64>,
     unplanned_elections: u64,
     health_passes_after_s: Option<f64>,

@@ -4,6 +4,7 @@
 //! that a user injects are judged exactly like those that the load tester injects.
 
 use crate::clock::RunMs;
+use crate::command_waits::CommandWaits;
 use crate::histogram::Histogram;
 use crate::lag::Lag;
 use crate::late_turns::LateTurns;
@@ -101,6 +102,7 @@ pub struct ClientLog {
     pub edges: Vec<(RunMs, NodeId)>,
     pub disruptions: Vec<Disruption>,
     pub late_turns: LateTurns,
+    pub commands: CommandWaits,
     pub fingerprints: Vec<Fingerprint>,
 }
 

@@ -5,6 +5,7 @@
 //! faults.
 
 use super::env::BotEnv;
+use crate::command_waits::CommandWaits;
 use crate::context::ShardContext;
 use crate::histogram::tenths_of_ms;
 use crate::late_turns::LateTurns;
@@ -68,6 +69,7 @@ impl Timings {
             edges: Vec::new(),
             disruptions: Vec::new(),
             late_turns: LateTurns::default(),
+            commands: CommandWaits::default(),
             fingerprints: Vec::new(),
         };
         Timings {
@@ -176,6 +178,7 @@ impl Timings {
         counts.inputs_offered += 1;
         counts.inputs_delivered += u64::from(landed_at.is_some());
         counts.commands.record(wait);
+        self.log.commands.record(at_ms, wait, tenths_of_ms(self.period));
         // The report reads only the high quantiles of each second, so short waits share one bucket.
         // That keeps the tallies of a thousand shards small.
         let coarse = wait.max(tenths_of_ms(self.period) * 9 / 10).next_multiple_of(SECOND_STEP);

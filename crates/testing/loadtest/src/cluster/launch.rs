@@ -3,6 +3,8 @@
 use super::cores::Cores;
 use super::disk;
 use crate::workload::{Shape, Transport};
+use anyhow::{Context, Result};
+use ironfield_protocol::NodeId;
 use std::path::PathBuf;
 
 /// The settings with which a local cluster is started.
@@ -39,6 +41,22 @@ impl Launch {
             host_flags: vec![],
             gateway_flags: vec![],
         }
+    }
+
+    /// Returns the cores to which a machine's servers are pinned, or `None` if they may use any.
+    pub fn cores_of(&self, machine: NodeId) -> Result<Option<Cores>> {
+        let Shape { cores_per_machine: each, hosts, sidecars, .. } = self.shape;
+        if each == 0 {
+            return Ok(self.cores.clone());
+        }
+        let Cores(all) = self.cores.clone().map_or_else(Cores::allowed, Ok)?;
+        // Sidecars are numbered between the hosts and the gateways, and are no machines.
+        let number = machine.0 as usize;
+        let position = if number > hosts { number - hosts * sidecars } else { number } - 1;
+        let own = all.rchunks_exact(each).nth(position).with_context(|| {
+            format!("the servers' {} cores are too few for {each} on each machine", all.len())
+        })?;
+        Ok(Some(Cores(own.to_vec())))
     }
 
     pub(super) fn is_plaintext(&self) -> bool {

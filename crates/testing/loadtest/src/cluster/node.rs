@@ -81,14 +81,14 @@ impl Node {
     ) -> Result<Command> {
         let mut command = match self.role {
             Role::Registry => self.etcd(),
-            _ => self.server(launch, nodes, archive),
+            _ => self.server(launch, nodes, archive)?,
         };
         let log = std::fs::File::options().create(true).append(true).open(&self.log)?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         Ok(command)
     }
 
-    fn server(&self, launch: &Launch, nodes: &[Node], archive: &str) -> Command {
+    fn server(&self, launch: &Launch, nodes: &[Node], archive: &str) -> Result<Command> {
         let mut command = Command::new(&launch.binary);
         if self.role == Role::Host {
             command.args(["host", "--peer-address", &self.peer_address.to_string()]);
@@ -102,7 +102,7 @@ impl Node {
         command.arg(format!("--id={}", self.id)).arg(format!("--api={}", self.api_address));
         command.arg(format!("--machine=machine-{}", self.machine));
         command.args(self.zone.map(|zone| format!("--zone=zone-{zone}")));
-        launch.cores.iter().for_each(|cores| cores.confine(&mut command));
+        launch.cores_of(self.machine)?.iter().for_each(|cores| cores.confine(&mut command));
         command.arg(format!("--threads={}", launch.shape.threads));
         command.arg(format!("--{}={}", word(launch.shape.transport), self.edge));
         if launch.shape.transport == Transport::Udp {
@@ -121,7 +121,7 @@ impl Node {
         }));
         let is_host = self.role == Role::Host;
         command.args(if is_host { &launch.host_flags } else { &launch.gateway_flags });
-        command
+        Ok(command)
     }
 
     fn etcd(&self) -> Command {

@@ -24,6 +24,7 @@ use crate::workload::Target;
 use allocation::CoreAllocation;
 use anyhow::{Context, Result, bail};
 use ironfield_protocol::Time;
+use std::path::PathBuf;
 use std::time::Duration;
 use workers::Workers;
 
@@ -45,6 +46,9 @@ pub struct Options {
     /// One more argument for every gateway and sidecar
     #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
     gateway_flag: Vec<String>,
+    /// The `ironfield` program that the servers run, if not this one
+    #[arg(long, value_name = "FILE")]
+    servers: Option<PathBuf>,
     /// Keep the servers' data and the archive afterwards
     #[arg(long)]
     keep_data: bool,
@@ -67,13 +71,14 @@ pub fn run(run: &RunOptions, options: &Options) -> Result<bool> {
     if let Some(Cores(cores)) = allocation.for_servers() {
         println!("The servers have {} cores to themselves, and the bots the rest.", cores.len());
     }
+    let binary = options.servers.clone().map_or_else(std::env::current_exe, Ok)?;
     let launch = Launch {
         cores: allocation.for_servers(),
         shape: run.workload.cluster,
         etcd: run.workload.fault.iter().any(|fault| fault.target == Target::Registry),
         host_flags: options.host_flag.clone(),
         gateway_flags: options.gateway_flag.clone(),
-        ..Launch::new(std::env::current_exe()?, run.out.join("cluster"))
+        ..Launch::new(binary, run.out.join("cluster"))
     };
     let results = Cluster::start(launch.clone())
         .context("cannot start the cluster")

@@ -7,6 +7,7 @@
 use super::groups::Groups;
 use super::reach::{self, Dependants};
 use super::results::{FAILOVER_MS, InjectedFault, Placed, RunResults, Source};
+use crate::command_waits::CommandSeconds;
 use crate::histogram::Histogram;
 use crate::lag::Lag;
 use crate::late_turns::ON_TIME_OVER_PERIOD_MS;
@@ -50,7 +51,13 @@ pub struct FaultMetrics {
     pub players_late: u64,
     pub reconnects: u64,
     pub bystander_gap_max_ms: Option<f64>,
+    /// This also counts the hit players whose wait was too short to be a stall.
     pub bystander_command_p99_ms: Option<f64>,
+    /// The command p99 of bystanders alone, in their worst second.
+    pub bystander_worst_second_p99_ms: Option<f64>,
+    /// Each second of the run in which they were measured, with their command p99 in it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub bystander_seconds_p99_ms: Vec<(u32, f64)>,
     pub return_gap_max_ms: Option<f64>,
     /// How late the bots themselves were, while bystanders were measured.
     pub bot_lag_max_ms: Option<f64>,
@@ -143,6 +150,21 @@ fn return_gap(
     late.chain(seconds.skip(from as usize / 1000 + 1).map(|second| second.gap_max_ms)).max()
 }
 
+/// Returns the seconds in which bystanders' commands are judged one by one. They run from the fault until
+/// `RETURN_MS` after it is undone, or until the next fault, and always cover the aftermath.
+fn bystanders_seconds(impact: &FaultImpact, results: &RunResults) -> Range<u32> {
+    let FaultImpact { injected, aftermath, .. } = impact;
+    if injected.is_witnessed() {
+        return 0..0;
+    }
+    let others = results.injected_faults.iter().filter(|it| !it.is_witnessed());
+    let later = others.map(|it| it.from_ms - STALL_LEAD_MS).filter(|&at| at > injected.from_ms);
+    let settled = injected.until_ms.unwrap_or(f64::INFINITY) + RETURN_MS;
+    let end = later.fold(settled, f64::min).max(aftermath.end);
+    let end = end.min(results.workload.duration_s * 1e3);
+    injected.from_ms as u32 / 1000..(end + 900.0) as u32 / 1000
+}
+
 fn overlaps(span: &Range<f64>, from: f64, until: f64) -> bool {
     from < span.end && span.start < until
 }
@@ -200,6 +222,7 @@ fn judge_one(index: usize, evidence: &Evidence) -> FaultMetrics {
     let (mut gaps, mut commands, mut bystander_gap) =
         (Histogram::default(), Histogram::default(), None);
     seconds.for_each(|second| commands.add(&second.commands));
+    let mut bystanders = CommandSeconds::new(bystanders_seconds(impact, results));
     let mut metrics = FaultMetrics::default();
     let judged = judged.into_iter().map(|it| (clients[it].log, &hits[it]));
     for (client, hits) in judged.filter(|(client, _)| client.honest) {
@@ -223,12 +246,14 @@ fn judge_one(index: usize, evidence: &Evidence) -> FaultMetrics {
                 u64::from(f64::from(gap) > results.period_ms(client.key) + FAILOVER_MS);
         } else if !hits.iter().copied().any(is_concurrent) {
             bystander_gap = bystander_gap.max(longest_gap(client, aftermath));
+            bystanders.add(&client.commands, (results.period_ms(client.key) * 10.0).ceil() as u32);
             let disturbed = client.disruptions.iter().flat_map(|disruption| &disruption.commands);
             let disturbed = disturbed.filter(|(at, _)| watched.contains(&(*at as usize / 1000)));
             disturbed.for_each(|(_, wait_ms)| commands.record(wait_ms * 10));
         }
     }
     let alone = (0..impacts.len()).all(|it| it == index || !impact.is_compounded_by(&impacts[it]));
+    let p99s = bystanders.p99s_ms();
     FaultMetrics {
         fault: injected.title(),
         at_s: injected.from_ms.round() / 1e3,
@@ -250,6 +275,8 @@ fn judge_one(index: usize, evidence: &Evidence) -> FaultMetrics {
         bystander_command_p99_ms: bystander_gap
             .and(commands.quantile_ms(0.99))
             .filter(|_| !witnessed),
+        bystander_worst_second_p99_ms: p99s.iter().map(|it| it.1).reduce(f64::max),
+        bystander_seconds_p99_ms: p99s,
         return_gap_max_ms: return_gap(injected, results, clients, counts).map(f64::from),
         bot_lag_max_ms: lag.playing_max(watched).map(|tenths| f64::from(tenths) / 10.0),
         ..metrics

@@ -164,6 +164,7 @@ fn faults(report: &Report) -> String {
         "Reconnects",
         "Bystander gap",
         "Bystander p99",
+        "Their worst second",
     ];
     let rows = report.faults.iter().zip(1..).map(|(it, number)| {
         let name = format!("{number}. {}", escape(&it.fault));
@@ -176,6 +177,7 @@ fn faults(report: &Report) -> String {
             reconnects,
             it.bystander_gap_max_ms,
             it.bystander_command_p99_ms,
+            it.bystander_worst_second_p99_ms,
         ];
         [name, format!("{:.1}", it.at_s), majority].into_iter().chain(numbers.map(cell)).collect()
     });

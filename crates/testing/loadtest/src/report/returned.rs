@@ -64,6 +64,7 @@ fn forget_before(client: &mut ClientLog, from_ms: RunMs) {
     client.dropped &= client.until_ms > from_ms;
     client.from_ms = client.from_ms.max(from_ms).min(client.until_ms);
     client.late_turns.forget_before(from_ms);
+    client.commands.forget_before(from_ms);
     for disruption in &mut client.disruptions {
         disruption.commands.retain(|&(at, _)| at >= from_ms);
         disruption.stalls.retain_mut(|(at, gap)| {

@@ -133,6 +133,7 @@ impl<'a> Scope<'a> {
                 .reduce(f64::max),
             bystander_gap_max_ms: worst(|fault| fault.bystander_gap_max_ms),
             bystander_command_p99_ms: worst(|fault| fault.bystander_command_p99_ms),
+            bystander_worst_second_p99_ms: worst(|fault| fault.bystander_worst_second_p99_ms),
             return_gap_max_ms: worst(|fault| fault.return_gap_max_ms),
             join_p99_ms: joins.quantile_ms(0.99),
             joins_failed: counts.seconds.iter().map(|second| second.joins_failed).sum(),

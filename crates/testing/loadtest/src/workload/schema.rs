@@ -31,6 +31,8 @@ pub struct Shape {
     pub gateways: usize,
     pub sidecars: usize,
     pub threads: usize,
+    /// How many cores each machine has to itself, or 0 if the machines share theirs.
+    pub cores_per_machine: usize,
     pub transport: Transport,
     /// Whether players keep a standby connection, as the SDKs do by default.
     pub standby: bool,
@@ -213,6 +215,7 @@ impl Default for Shape {
             gateways: 0,
             sidecars: 0,
             threads: 4,
+            cores_per_machine: 0,
             transport: Transport::Tcp,
             standby: true,
         }

@@ -54,6 +54,7 @@ fn player(group: u8, edge: u32, stalls: &[(u32, u32)]) -> ClientLog {
         edges: vec![(0, NodeId(edge))],
         disruptions: vec![Disruption { stalls: stalls.to_vec(), commands }],
         late_turns: Default::default(),
+        commands: Default::default(),
         fingerprints: Vec::new(),
     }
 }
@@ -89,6 +90,27 @@ fn a_fault_hits_those_whose_leader_or_edge_it_took_and_the_rest_stand_by() {
     assert_eq!(metrics.bystander_command_p99_ms, Some(300.0));
     assert_eq!((metrics.smooth_share, metrics.violations), (Some(0.5), 0));
     assert_eq!((metrics.matches, metrics.players), (3, 4));
+}
+
+#[test]
+fn the_worst_second_counts_bystanders_alone_until_after_the_return() {
+    let sending = |group, edge, slow_at_ms: u32, slow_count: u32| {
+        let mut client = player(group, edge, &[]);
+        for at_ms in (0..120_000).step_by(5) {
+            let is_slow = (slow_at_ms..slow_at_ms + 5 * slow_count).contains(&at_ms);
+            client.commands.record(at_ms, if is_slow { 2000 } else { 500 }, 1000);
+        }
+        client
+    };
+    let worst = |slow_at_ms, slow_count| {
+        let (by_leader, by_edge) = (sending(1, 4, 10_000, 200), sending(2, 1, 10_000, 200));
+        let clients = vec![by_leader, by_edge, sending(3, 3, slow_at_ms, slow_count)];
+        metrics(&results(clients, vec![kill(1, 10_000.0, 15_000.0)])).bystander_worst_second_p99_ms
+    };
+    // Three of a second's 200 commands are more than 1%, though not of the 1,000 in the aftermath.
+    assert_eq!([worst(10_000, 2), worst(10_000, 3)], [Some(115.2), Some(200.0)]);
+    assert_eq!([worst(44_000, 3), worst(45_000, 3)], [Some(200.0), Some(115.2)]);
+    assert_eq!(worst(9000, 3), Some(115.2));
 }
 
 #[test]
