@@ -153,6 +153,7 @@ before the first release.
 | [joint-thread](joint-thread.md) | The replica thread and the edge stay apart. |
 | [cohorts](cohorts.md) | A host's groups close their turns together, to share syncs and wake-ups. |
 | [small-machines](small-machines.md) | Tuning for one-core machines. |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase of a command on 40 small machines, beside its limit. |
 | [thousand-machines](thousand-machines.md) | Slow first packets, and a procedure that fits 1,000 machines. |
 | [one-core-runs](one-core-runs.md) | The league on up to 100 one-core machines, which carried 35% of their share. |
 | [deployment](deployment.md) | The runbook's commands are run as written, under systemd and in a container. |
