@@ -12,14 +12,15 @@ use std::time::Duration;
 pub const VERSION: u8 = 1;
 /// The version that adds signals, the backend's events, and sets that have a seat above 7.
 pub const VERSION_2: u8 = 2;
+/// The version that the SDKs name. It includes version 2, and every `Want...` message is implied.
+pub const VERSION_3: u8 = 3;
 /// How a ticket begins if its match needed version 2 when it was issued.
 pub const VERSION_2_TICKET_PREFIX: &str = "2.";
 /// The token of a `Ping` that goes with a `Hello` of version 1, and says that the client speaks version 2
 /// as well. It is the one message that every edge takes from a spectator too.
 pub const SPEAKS_VERSION_2: u32 = 0xF1E1_D002;
 
-/// The version that a client names along with this ticket. It is the oldest that will do, so a small
-/// match can be played at an edge of any age.
+/// The oldest version that a client may name along with this ticket.
 pub fn version_for(ticket: &str) -> u8 {
     if ticket.starts_with(VERSION_2_TICKET_PREFIX) { VERSION_2 } else { VERSION }
 }
@@ -39,7 +40,7 @@ pub enum ClientMessage<'a> {
     /// The first message of a connection, or the one that makes a standby an ordinary connection.
     /// A player's `Hello` displaces any earlier connection of its seat.
     Hello {
-        /// The client's protocol version: [`version_for`] its ticket.
+        /// The client's protocol version.
         version: u8,
         /// The ticket from the client's pass.
         ticket: &'a str,
@@ -55,7 +56,7 @@ pub enum ClientMessage<'a> {
     },
     /// The first message of a second, idle connection, which takes no seat. The answer is `Alive`.
     Standby {
-        /// The client's protocol version: [`version_for`] its ticket.
+        /// The client's protocol version.
         version: u8,
         /// The ticket from the client's pass.
         ticket: &'a str,
@@ -79,7 +80,7 @@ pub enum ClientMessage<'a> {
     /// Like `Standby`, at the edge to which the client means to move back. An edge that is not
     /// keeping up refuses these, and only these.
     Return {
-        /// The client's protocol version: [`version_for`] its ticket.
+        /// The client's protocol version.
         version: u8,
         /// The ticket from the client's pass.
         ticket: &'a str,
@@ -237,18 +238,18 @@ pub enum ServerMessage<'a> {
         /// The snapshot's turn.
         turn: TurnNumber,
     },
-    /// Says which reports need never be sent again. It comes only after `WantReceipts`.
+    /// Says which reports need never be sent again. Before version 3 it needs `WantReceipts`.
     Receipt {
         /// How many of the reports and vouches since this connection's `Hello` are saved.
         reports: u64,
     },
-    /// Says that the seat is given up for good, though no turn may show that yet, or any more. It
-    /// comes only after `WantDeparture`.
+    /// Says that the seat is given up for good, though no turn may show that yet, or any more. Before
+    /// version 3 it needs `WantDeparture`.
     Departure {
         /// No turn from this one on holds an input of the seat.
         turn: TurnNumber,
     },
-    /// Helps the client to tell a slow edge from a dead one. It comes only after `WantAdvice`.
+    /// Helps the client to tell a slow edge from a dead one. Before version 3 it needs `WantAdvice`.
     Advice {
         /// Whether this edge is short of time, and so may be silent for longer than it has announced.
         is_congested: bool,
@@ -271,7 +272,7 @@ pub enum ServerMessage<'a> {
         /// The turn after which the hashes differed.
         turn: TurnNumber,
     },
-    /// How each seat is doing, in order. It comes about every 5 s, and only after [`Aside::WantPings`].
+    /// How each seat is doing, in order. It comes about every 5 s. Before version 3 it needs [`Aside::WantPings`].
     Pings(Vec<SeatPing>),
 }
 

@@ -79,13 +79,12 @@ pub(crate) struct Outbox {
     /// How many of the sent reports the standby has been sent too.
     reports_hedged: usize,
     reports_due: Time,
-    /// How many reports the current connection has given a receipt for, once it has been asked to.
-    receipted: Option<u64>,
+    /// How many reports the current connection has given a receipt for.
+    receipted: u64,
     pub intents: Intents,
     intents_sent: Intents,
     /// Once the pause vote has been sent, the first turn that can have granted it.
     pub pause_vote_from: Option<TurnNumber>,
-    has_asked_for_departure: bool,
     outcome: Box<[u8]>,
     /// The number of the first input that came after the outcome.
     first_after_outcome: InputSeq,
@@ -112,11 +111,10 @@ impl Outbox {
             reports_sent: 0,
             reports_hedged: 0,
             reports_due: Time::NEVER,
-            receipted: None,
+            receipted: 0,
             intents: Intents::default(),
             intents_sent: Intents::default(),
             pause_vote_from: None,
-            has_asked_for_departure: false,
             outcome: Box::default(),
             first_after_outcome: 0,
             has_sent_early_outcome: false,
@@ -213,10 +211,10 @@ impl Outbox {
 
     /// Marks everything as unsent, for a new connection.
     pub fn rewind(&mut self, now: Time) {
-        self.receipted = None;
+        self.receipted = 0;
         (self.inputs_sent, self.bytes_sent, self.retry_at) = (0, 0, Time::NEVER);
         (self.reports_sent, self.reports_hedged, self.reports_due) = (0, 0, now);
-        (self.intents_sent, self.has_asked_for_departure) = (Intents::default(), false);
+        self.intents_sent = Intents::default();
         self.has_sent_early_outcome = false;
         self.saved_ahead.clear();
     }
@@ -228,9 +226,8 @@ impl Outbox {
 
     /// Notes that the first `reports` of the current connection are saved.
     pub fn take_receipt(&mut self, reports: u64) {
-        let Some(receipted) = &mut self.receipted else { return };
-        let count = reports.saturating_sub(*receipted).min(self.reports_sent as u64);
-        *receipted += count;
+        let count = reports.saturating_sub(self.receipted).min(self.reports_sent as u64);
+        self.receipted += count;
         self.reports.drain(..count as usize);
         self.reports_sent -= count as usize;
         self.reports_hedged = self.reports_hedged.saturating_sub(count as usize);
@@ -390,10 +387,6 @@ impl Outbox {
 
     fn flush_reports(&mut self, now: Time, conn: ConnId, out: &mut Output) {
         let until = self.reports.len().min(WINDOW_REPORTS);
-        if self.reports_sent < until && self.receipted.is_none() {
-            self.receipted = Some(0);
-            out.send(now, conn, ClientMessage::WantReceipts);
-        }
         for report in self.reports.range(self.reports_sent..until) {
             let (turn, hash) = report.turn_and_hash();
             let action = match report {
@@ -440,10 +433,6 @@ impl Outbox {
             } else if !std::mem::replace(&mut self.has_sent_early_outcome, true) {
                 send_dated(self.outcome_date, ClientMessage::EarlyOutcome(&self.outcome), out);
             }
-        }
-        // This is never held back: the inputs of a seat that has left already would hold it for ever.
-        if intents.leave && !std::mem::replace(&mut self.has_asked_for_departure, true) {
-            out.send(now, conn, ClientMessage::WantDeparture);
         }
         // `Finish` and `Leave` may end the seat's play, so they must not overtake anything.
         if holds_nothing {

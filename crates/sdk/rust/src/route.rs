@@ -12,8 +12,7 @@ use crate::output::{ConnId, Effect, Output};
 use crate::standby;
 use crate::trace::Trace;
 use ironfield_protocol::client::{
-    ANY_SNAPSHOT, Aside, ClientMessage, CloseReason, SPEAKS_VERSION_2, Start, VERSION,
-    path_allowance, version_for,
+    ANY_SNAPSHOT, Aside, ClientMessage, CloseReason, Start, VERSION_3, path_allowance,
 };
 use ironfield_protocol::{EdgeAddress, InputSeq, Link, NodeId, Time, TurnNumber};
 use std::ops::Range;
@@ -724,12 +723,8 @@ impl Route {
         out.send(
             now,
             attempt.id,
-            ClientMessage::Hello { version: version_for(ticket), ticket, start: attempt.start },
+            ClientMessage::Hello { version: VERSION_3, ticket, start: attempt.start },
         );
-        if version_for(ticket) == VERSION {
-            out.send(now, attempt.id, ClientMessage::Ping { token: SPEAKS_VERSION_2 });
-        }
-        out.send(now, attempt.id, ClientMessage::WantAdvice);
         // After the `Welcome` it could be too late, since the rest of the match may come with that.
         let loaded = match attempt.start {
             Start::Turn(_) => self.loaded,

@@ -8,9 +8,7 @@
 //! home. A client that is elsewhere puts its standby there once it can, and then moves back.
 
 use crate::output::{ConnId, Effect, Output};
-use ironfield_protocol::client::{
-    ClientMessage, SPEAKS_VERSION_2, VERSION, path_allowance, version_for,
-};
+use ironfield_protocol::client::{ClientMessage, VERSION_3, path_allowance};
 use ironfield_protocol::{EdgeAddress, NodeId, Time};
 use std::ops::Range;
 use std::time::Duration;
@@ -267,13 +265,10 @@ impl Standby {
         {
             let (node, id) = (edge.address.node, out.dial(edge.address.clone()));
             let first = match self.is_home(node) {
-                true => ClientMessage::Return { version: version_for(ticket), ticket },
-                false => ClientMessage::Standby { version: version_for(ticket), ticket },
+                true => ClientMessage::Return { version: VERSION_3, ticket },
+                false => ClientMessage::Standby { version: VERSION_3, ticket },
             };
             out.send_on_standby(id, first);
-            if self.is_player && version_for(ticket) == VERSION {
-                out.send_on_standby(id, ClientMessage::Ping { token: SPEAKS_VERSION_2 });
-            }
             self.name_primary(id, out);
             let (partial, round_trip) = (Vec::new(), None);
             self.attempt = Some(Connection {

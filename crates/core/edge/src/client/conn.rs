@@ -131,6 +131,8 @@ pub struct Player {
     pub outcome: Option<Box<[u8]>>,
     /// Whether that came in an `EarlyOutcome`, which no `Outcome` has followed yet.
     pub is_outcome_early: bool,
+    /// Whether its version allows no outcome or `Leave` without a date.
+    pub dates_all: bool,
     /// The date that it has given for its next outcome or `Leave`, and those that they came with.
     pub next_date: Option<TurnNumber>,
     pub outcome_date: TurnNumber,
@@ -149,7 +151,8 @@ impl Player {
     /// loads again after a desync has sent `Ready`, so its `Leave` is known by the `WantDeparture` before it.
     pub fn take_date(&mut self, is_leave: bool) -> Result<TurnNumber, Disconnect> {
         let is_departing = is_leave && (self.wants_departure || self.departure.is_some());
-        let is_loading = self.login.is_some() && (is_departing || !self.unsaved.is_ready());
+        let is_loading =
+            !self.dates_all && self.login.is_some() && (is_departing || !self.unsaved.is_ready());
         let why = "an outcome or Leave must come just after the aside Played, which dates it";
         self.next_date.take().or(is_loading.then_some(NO_DATE)).ok_or((CloseReason::Malformed, why))
     }

@@ -9,7 +9,7 @@ use crate::overload::scheduler::{Class, Work};
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::{
     Action, Aside, ClientMessage, CloseReason, NEEDS_VERSION_2, SPEAKS_VERSION_2, ServerMessage,
-    VERSION, VERSION_2, version_for,
+    VERSION, VERSION_3, version_for,
 };
 use ironfield_protocol::limits::{CLIENT_FRAME_MAX, OUTCOME_BYTES_MAX};
 use ironfield_protocol::upstream::ToHost;
@@ -107,7 +107,7 @@ impl Edge {
                     | ClientMessage::Return { version, ticket },
                 ),
                 _,
-            ) if !(version_for(ticket)..=VERSION_2).contains(&version) => {
+            ) if !(version_for(ticket)..=VERSION_3).contains(&version) => {
                 let detail = if version == VERSION { NEEDS_VERSION_2 } else { "" };
                 Err((CloseReason::BadVersion, detail))
             }
@@ -122,7 +122,7 @@ impl Edge {
             }
             (_, ConnState::Unauthenticated { .. }) => match body {
                 // In every version of the protocol, `Hello` starts with a zero and the version.
-                [0, version, ..] if !(VERSION..=VERSION_2).contains(version) => {
+                [0, version, ..] if !(VERSION..=VERSION_3).contains(version) => {
                     Err((CloseReason::BadVersion, ""))
                 }
                 _ => Err((

@@ -3,6 +3,7 @@
 use crate::client::conn::{Client, ConnState, Cursor, Player, Role};
 use crate::client::greeting::Greeting;
 use crate::client::leaving::{Disconnect, refused};
+use crate::client::lines::Line;
 use crate::client::unsaved::Unsaved;
 use crate::feed::{Feed, FeedKey, FeedState};
 use crate::overload::capacity::{Claim, Kind, Verdict};
@@ -79,15 +80,16 @@ impl Edge {
                     parts_owed: None,
                     unsaved,
                     reports_saved: 0,
-                    wants_receipts: false,
+                    wants_receipts: greeting.speaks_version_3,
                     departure: None,
-                    wants_departure: false,
+                    wants_departure: greeting.speaks_version_3,
                     outcome: None,
                     is_outcome_early: false,
+                    dates_all: greeting.speaks_version_3,
                     next_date: None,
                     outcome_date: NO_DATE,
                     leave_date: NO_DATE,
-                    line: Default::default(),
+                    line: Line::new(greeting.speaks_version_3),
                     login: greeting.login,
                     came_with: Cursor::Welcome(start).next_turn().map(|turn| (turn, greeting.link)),
                 }))
@@ -113,7 +115,7 @@ impl Edge {
             came_with_loaded: greeting.has_loaded,
             speaks_version_2: greeting.speaks_version_2,
             loaded_due: Time::ZERO,
-            advice_heard: None,
+            advice_heard: greeting.speaks_version_3.then_some(0),
             catching_up_since: Some(arrived),
             waiting_since: None,
             asked_to_move_at: None,

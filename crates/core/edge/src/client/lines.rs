@@ -45,6 +45,12 @@ pub struct Line {
     lost: u16,
 }
 
+impl Line {
+    pub fn new(wants_pings: bool) -> Line {
+        Line { wants_pings, ..Line::default() }
+    }
+}
+
 /// A stall, when it was reported, and whether this edge has a part in it.
 #[derive(Clone, Copy)]
 struct Reported {

@@ -148,7 +148,7 @@ impl Edge {
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
         conn.state = ConnState::Standby(Standby {
             claim,
-            speaks_version_2: version == VERSION_2,
+            speaks_version_2: version >= VERSION_2,
             match_id,
             grant,
             generation,

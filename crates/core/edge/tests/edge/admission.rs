@@ -11,7 +11,7 @@ fn each_bad_hello_is_told_why() {
     let [forged, future, rude, huge] = [(); 4].map(|()| rig.connect());
     let hello = |version| ClientMessage::Hello { version, ticket: "AAAA", start: Start::Turn(0) };
     rig.says(forged, &hello(VERSION));
-    rig.says(future, &hello(VERSION + 2));
+    rig.says(future, &hello(VERSION + 3));
     rig.acts(rude, input(1));
     rig.edge.receive(rig.now, ConnId(huge), 2, &[0xff, 0x10]);
     let lost = rig.hello(MatchId::new(CellId(0), GROUP, 2), Grant::Seat(Seat(0)), Start::Turn(0));

@@ -8,8 +8,8 @@ use crate::trace::Trace;
 use crate::upload::{CHUNK_TOKEN, Uploads};
 use crate::{Failure, Notice, SavedTurn};
 use ironfield_protocol::client::{
-    Aside, ClientMessage, CloseReason, NEEDS_VERSION_2, SUPERSEDED, ServerMessage, SnapshotHeader,
-    Start, TURNS_LOST, VERSION, VERSION_2_TICKET_PREFIX, Welcome, turns_kept, version_for,
+    Aside, ClientMessage, CloseReason, SUPERSEDED, ServerMessage, SnapshotHeader, Start,
+    TURNS_LOST, Welcome, turns_kept,
 };
 use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
@@ -154,13 +154,6 @@ impl Session {
             ServerMessage::Bye { why, detail } if detail.starts_with(SUPERSEDED) => {
                 self.fail(Failure::Closed(why));
             }
-            // The network has parted the `Hello` from the word that this client speaks version 2.
-            ServerMessage::Bye { detail: NEEDS_VERSION_2, .. }
-                if version_for(&self.ticket) == VERSION =>
-            {
-                self.ticket.insert_str(0, VERSION_2_TICKET_PREFIX);
-                self.drop_conn(now, conn);
-            }
             ServerMessage::Bye { why, detail } => {
                 let gap = if detail.is_empty() { "" } else { ": " };
                 self.out.setback = Some((conn, format!("{why}{gap}{detail}")));
@@ -204,10 +197,7 @@ impl Session {
         self.out.notify(Notice::Connected { node, again: self.welcomes > 0 });
         if std::mem::take(&mut self.is_joining) {
             self.has_joined = true;
-            // The pass of an assigned seat always needs version 2, but a substitute's may not.
-            if version_for(&self.ticket) != VERSION || is_new_occupancy {
-                (self.seated_from, self.departure) = (head, None);
-            }
+            (self.seated_from, self.departure) = (head, None);
             self.outbox.number_from(first_seq);
         }
         if seat.is_some() && self.route.login.is_none() {
@@ -218,8 +208,7 @@ impl Session {
         (self.spec, self.seat, self.head) = (Some(spec), seat, self.head.max(head));
         self.outbox.rewind(now);
         self.uploads = Uploads::default();
-        self.ask_for_pings(now, conn);
-        self.ask_for_departure(now, conn);
+        self.smoothness.welcomed();
         if let Position::Undecided { start, download } = &mut self.position {
             let patience = self.route.download_patience * if download.is_some() { 2 } else { 1 };
             self.route.download_patience = patience.clamp(DOWNLOAD_PATIENCE, DOWNLOAD_PATIENCE_MAX);
@@ -230,15 +219,6 @@ impl Session {
             }
         }
         Ok(())
-    }
-
-    /// Asks the edge to say if the snapshot that the world came from has skipped the seat's `Left`, or
-    /// if an old `Left` is this player's own.
-    fn ask_for_departure(&mut self, now: Time, conn: ConnId) {
-        if (self.playback.snapshot_turn().is_some() || self.seated_from > 0) && self.seat.is_some()
-        {
-            self.out.send(now, conn, ClientMessage::WantDeparture);
-        }
     }
 
     pub(super) fn begin_from_seed(&mut self, now: Time) {
@@ -295,7 +275,6 @@ impl Session {
             self.route.download_patience = Duration::ZERO;
             if let Some(conn) = conn {
                 self.out.send(now, conn, ClientMessage::Loaded { turn: claim.turn });
-                self.ask_for_departure(now, conn);
             }
             self.complete_if_left();
         } else {

@@ -45,6 +45,10 @@ pub(super) struct Smoothness {
 }
 
 impl Smoothness {
+    pub fn welcomed(&mut self) {
+        (self.is_primary_working, self.told_lag) = (true, 0);
+    }
+
     pub fn note_event(&mut self, event: &Event) {
         match event {
             Event::Paused | Event::Ending { .. } => self.is_halted = true,
@@ -87,13 +91,6 @@ impl Session {
             ping: (it.round_trip_ms > 0).then(|| Duration::from_millis(it.round_trip_ms.into())),
             lag: spec.period() * it.lag_turns.into(),
         })
-    }
-
-    pub(super) fn ask_for_pings(&mut self, now: Time, conn: ConnId) {
-        if self.seat.is_some() {
-            (self.smoothness.is_primary_working, self.smoothness.told_lag) = (true, 0);
-            self.out.send_aside(now, conn, Aside::WantPings);
-        }
     }
 
     /// Notes how many turns wait for the game. It may have caught up again before the next message leaves.

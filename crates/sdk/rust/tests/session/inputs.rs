@@ -99,7 +99,6 @@ fn leaving_ends_with_no_left_once_the_turns_before_its_departure_have_come() {
     rig.session.leave(rig.now);
     rig.hang_up(0);
     rig.welcome(1);
-    assert!(rig.conns[1].messages().contains(&ClientMessage::WantDeparture));
     rig.say(1, ServerMessage::Departure { turn: 2 });
     rig.turn(1, &[(seq, b"a")], &[Event::Paused]);
     assert!(rig.notices.ends_with(&[Notice::InputSaved { seq }, Notice::Ended]));

@@ -93,6 +93,9 @@ impl Scene {
         let head = log.len() as u32;
         let welcome = Welcome { spec, seat: Some(SEAT), head, first_seq, silence_ms: 2000 };
         self.say(conn, ServerMessage::Welcome(welcome));
+        if self.room.has_left {
+            self.say(conn, ServerMessage::Departure { turn: head });
+        }
         let from = if let Start::Turn(turn) = start { turn as usize } else { 0 };
         log[from..].iter().for_each(|turn| self.say(conn, ServerMessage::Turn(turn)));
     }
@@ -120,9 +123,6 @@ impl Scene {
                 ClientMessage::Act(Action::Leave) => {
                     assert!(self.left >= Some(occupancy), "an old Leave, in seed {seed}");
                     self.room.is_leaving = true;
-                }
-                ClientMessage::WantDeparture if self.room.has_left => {
-                    self.say(conn, ServerMessage::Departure { turn: self.rig.log.len() as u32 });
                 }
                 _ => {}
             }

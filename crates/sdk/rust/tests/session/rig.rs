@@ -4,8 +4,7 @@ use ironfield_client::{Config, ConnId, Effect, Notice, Request, Session, Trace};
 use ironfield_demo_game::{World, setup};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::client::{
-    ANY_SNAPSHOT, Action, Aside, ClientMessage, CloseReason, SPEAKS_VERSION_2, ServerMessage,
-    Start, Welcome,
+    ANY_SNAPSHOT, Action, Aside, ClientMessage, CloseReason, ServerMessage, Start, Welcome,
 };
 use ironfield_protocol::turn::{Event, Input, Turn, TurnWriter};
 use ironfield_protocol::{EdgeAddress, Link, MatchId, MatchSpec, NodeId, Seat, Time, frame};
@@ -23,19 +22,13 @@ pub struct Conn {
     wire: Vec<u8>,
 }
 
-/// What follows every `Hello`.
-pub const AFTER_HELLO: [ClientMessage; 2] =
-    [ClientMessage::Ping { token: SPEAKS_VERSION_2 }, ClientMessage::WantAdvice];
-
-/// What follows that, if the `Hello` asks for a snapshot.
+/// What follows a `Hello` that asks for a snapshot.
 pub const WITH_JOIN: ClientMessage = ClientMessage::Loaded { turn: ANY_SNAPSHOT };
 
 impl Conn {
-    /// What the client has sent, but for `AFTER_HELLO`, `WITH_JOIN` and asides.
+    /// What the client has sent, but for `WITH_JOIN` and asides.
     pub fn messages(&self) -> Vec<ClientMessage<'_>> {
-        let is_routine = |it: &ClientMessage| {
-            AFTER_HELLO.contains(it) || *it == WITH_JOIN || Aside::of(*it).is_some()
-        };
+        let is_routine = |it: &ClientMessage| *it == WITH_JOIN || Aside::of(*it).is_some();
         self.all_messages().into_iter().filter(|it| !is_routine(it)).collect()
     }
 
@@ -44,11 +37,7 @@ impl Conn {
     }
 
     pub fn asides(&self) -> Vec<Aside<'_>> {
-        self.all_messages()
-            .into_iter()
-            .filter_map(Aside::of)
-            .filter(|it| *it != Aside::WantPings)
-            .collect()
+        self.all_messages().into_iter().filter_map(Aside::of).collect()
     }
 
     pub fn actions(&self) -> Vec<Action<'_>> {

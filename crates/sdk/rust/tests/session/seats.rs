@@ -3,7 +3,7 @@
 use crate::rig::{FIRST_SEQ, Rig, SEAT, pass};
 use ironfield_client::{Failure, Notice, SendError, SignalError, WrongPass};
 use ironfield_protocol::client::{
-    Action, Aside, ClientMessage, CloseReason, NEEDS_VERSION_2, SUPERSEDED, ServerMessage,
+    Action, Aside, ClientMessage, CloseReason, SUPERSEDED, ServerMessage,
 };
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::{MatchId, Pass, Seat, SeatSet};
@@ -100,17 +100,8 @@ fn a_player_whose_seat_was_assigned_takes_an_old_left_for_its_own_only_if_the_ed
     rig.deliver(1, 0);
     rig.turn(1, &[], &[assigned.clone(), left, assigned]);
     rig.send(b"build");
-    assert!(rig.conns[1].messages().contains(&ClientMessage::WantDeparture));
     rig.say(1, ServerMessage::Departure { turn: 2 });
     assert_eq!(rig.session.send(rig.now, b"build"), Err(SendError::Over));
-}
-
-#[test]
-fn a_client_that_is_taken_for_an_older_one_names_version_2() {
-    let mut rig = Rig::new(None);
-    rig.say(0, ServerMessage::Bye { why: CloseReason::BadVersion, detail: NEEDS_VERSION_2 });
-    rig.wait(100);
-    assert!(matches!(rig.conns[1].messages()[0], ClientMessage::Hello { version: 2, .. }));
 }
 
 #[test]

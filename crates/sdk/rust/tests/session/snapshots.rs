@@ -1,4 +1,4 @@
-use crate::rig::{AFTER_HELLO, Rig, SEAT, WITH_JOIN};
+use crate::rig::{Rig, SEAT, WITH_JOIN};
 use ironfield_client::{Failure, Notice, SendError, Trace, claim};
 use ironfield_protocol::client::{Action, ClientMessage, ServerMessage, SnapshotHeader, Start};
 use ironfield_protocol::turn::{Divergence, Event};
@@ -50,7 +50,6 @@ fn a_player_whose_snapshot_has_skipped_its_left_is_told() {
     (0..100).for_each(|_| _ = rig.close(&[], &[]));
     let world = rig.world_after(80);
     serve(&mut rig, 80, world.hash(), &world.encode(), &world.encode());
-    assert!(rig.conns[0].messages().contains(&ClientMessage::WantDeparture));
     rig.say(0, ServerMessage::Departure { turn: 100 });
     assert_eq!(rig.session.send(rig.now, b"a"), Err(SendError::Over));
     rig.session.leave(rig.now);
@@ -258,11 +257,11 @@ fn every_player_outside_a_majority_is_told_even_if_there_is_none_or_the_flag_is_
 }
 
 #[test]
-fn every_hello_is_followed_by_a_request_for_advice() {
+fn every_hello_names_version_3() {
     let mut rig = Rig::playing(3);
     rig.wait(600);
     for conn in &rig.conns[..2] {
-        assert_eq!(conn.all_messages()[1..=AFTER_HELLO.len()], AFTER_HELLO);
+        assert!(matches!(conn.messages()[0], ClientMessage::Hello { version: 3, .. }));
     }
 }
 
