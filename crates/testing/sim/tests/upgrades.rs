@@ -83,9 +83,12 @@ fn a_host_keeps_the_format_that_it_adopted_before_an_old_host_joined() {
             let faults = [Fault::Install(NEW), Fault::Kill];
             scenario.faults.extend(faults.map(|it| fault(at, it, Target::Machine(machine), 100)));
         }
-        // Machine 1 adopts nothing while it is deaf, so the cell cannot start to use the format.
+        // Machine 1 adopts nothing while it is deaf, and is rolled back, so the cell cannot start to use the format.
         scenario.faults.push(fault(7500, Fault::Deafen, Target::Machine(1), 4000));
+        let rollback = [Fault::Install(OLD), Fault::Kill];
+        scenario.faults.extend(rollback.map(|it| fault(11_000, it, Target::Machine(1), 100)));
         scenario.faults.push(fault(12_500, Fault::Kill, Target::Machine(2), 100));
     });
-    assert_eq!(tally.get("formats activated"), 0);
+    // In each run two hosts adopt it, and one of them does so again.
+    assert_eq!((tally.get("formats activated"), tally.get("adoptions of a newer format")), (0, 6));
 }
