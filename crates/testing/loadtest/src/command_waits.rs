@@ -75,6 +75,13 @@ impl CommandSeconds {
         }
     }
 
+    /// Returns the 99th percentile of all the seconds together, in milliseconds.
+    pub fn p99_ms(&self) -> Option<f64> {
+        let mut all = Histogram::default();
+        self.waits.iter().for_each(|waits| all.add(waits));
+        all.quantile_ms(0.99)
+    }
+
     /// Returns each second that had a command, with its 99th percentile in milliseconds.
     pub fn p99s_ms(&self) -> Vec<(u32, f64)> {
         let seconds = (self.first_second..).zip(&self.waits);

@@ -35,6 +35,7 @@ metrics! {
     clients_dropped: u64,
     failover_gap_p99_ms: Option<f64>,
     failover_gap_max_ms: Option<f64>,
+    hit_command_p99_ms: Option<f64>,
     reconnects_max: Option<f64>,
     bystander_gap_max_ms: Option<f64>,
     bystander_command_p99_ms: Option<f64>,

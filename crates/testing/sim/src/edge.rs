@@ -139,6 +139,13 @@ impl EdgeDriver {
         self.core.drain(self.now, others);
     }
 
+    /// Makes the iteration that is under way, if one is, end that much later.
+    pub fn interrupt(&mut self, lasts: Duration, world: &World) {
+        if self.busy_until > world.events.now {
+            self.busy_until += lasts;
+        }
+    }
+
     pub fn wake(&mut self, world: &mut World) {
         self.is_wake_planned = false;
         self.work(world);

@@ -71,6 +71,8 @@ impl FaultAction {
             // etcd has no fault switches. To its clients, each remaining fault looks like a freeze
             // or a crash.
             PowerLoss | Reboot | NewMachine if is_etcd => Mechanism::Kill,
+            // The injector runs a thief for as long as this fault lasts.
+            Starve => Mechanism::Nothing,
             ClockJump if is_etcd => Mechanism::Nothing,
             _ if is_etcd => Mechanism::Freeze,
             PowerLoss | Reboot | NewMachine => Mechanism::PowerOff,

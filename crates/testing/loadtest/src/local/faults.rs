@@ -2,6 +2,7 @@
 //! and records exactly when the fault was in force. `action` carries each one out.
 
 use super::action::{self, FaultAction};
+use super::thief;
 use super::workers::{LABEL_PREFIX, Workers};
 use crate::api;
 use crate::clock;
@@ -16,6 +17,7 @@ use fastrand::Rng;
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::{NodeId, Time};
 use std::collections::BTreeSet;
+use std::thread::Scope;
 use std::time::Duration;
 
 const OLD_DISK_AGE_S: f64 = 10.0;
@@ -79,7 +81,10 @@ impl<'a> Injector<'a> {
                 match step {
                     Step::BackUp => drop(scope.spawn(move || action::back_up(cluster, index))),
                     Step::ChooseTarget => self.choose_target(index)?,
-                    Step::Inject => self.inject(index)?,
+                    Step::Inject => {
+                        self.inject(index)?;
+                        self.start_thief(index, scope);
+                    }
                     Step::Undo => self.undo(index)?,
                 }
             }
@@ -253,13 +258,26 @@ impl<'a> Injector<'a> {
             from_ms,
             until_ms: None,
             certain_ms: fault.kind.stops_saving().then_some((sure_from_ms, f64::INFINITY)),
-            counts_as_down: fault.kind != FaultKind::ClockJump,
+            counts_as_down: !matches!(fault.kind, FaultKind::ClockJump | FaultKind::Starve),
             source: Source::Injector,
         };
         eprintln!("{:6.1} s: {}", from_ms / 1e3, injected.title());
         self.injected_faults[index] = Some(injected);
         self.in_force.push(index);
         Ok(())
+    }
+
+    /// Starves the fault's nodes until it is to be undone, if that is its kind.
+    fn start_thief<'scope>(&mut self, index: usize, scope: &'scope Scope<'scope, '_>)
+    where
+        'a: 'scope,
+    {
+        let Fault { stolen: Some(share), at_s, for_s, .. } = self.fault(index) else { return };
+        let until_s = (at_s + for_s.unwrap_or(f64::INFINITY)).min(self.plan.workload.duration_s);
+        let (cluster, until, rng) =
+            (self.cluster, self.monitor.window.at(until_s), self.rng.fork());
+        let nodes = self.actions[index].clone().expect("its target was chosen first").nodes;
+        scope.spawn(move || thief::steal(cluster, &nodes, share, rng, || clock::now() < until));
     }
 
     fn undo(&mut self, index: usize) -> Result<()> {

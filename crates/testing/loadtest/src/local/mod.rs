@@ -4,6 +4,7 @@
 mod action;
 mod allocation;
 mod faults;
+mod thief;
 mod workers;
 
 pub use workers::work;

@@ -47,6 +47,8 @@ pub struct FaultMetrics {
     pub roaming_gap_max_ms: Option<f64>,
     pub gap_p99_ms: Option<f64>,
     pub gap_max_ms: Option<f64>,
+    /// The hit players' command p99, from 2 s after the fault began until it was undone.
+    pub hit_command_p99_ms: Option<f64>,
     /// Players that waited longer than P8 allows for one machine's failure.
     pub players_late: u64,
     pub reconnects: u64,
@@ -165,6 +167,14 @@ fn bystanders_seconds(impact: &FaultImpact, results: &RunResults) -> Range<u32> 
     injected.from_ms as u32 / 1000..(end + 900.0) as u32 / 1000
 }
 
+/// Returns the whole seconds from the end of the failover until the fault is undone. The first may begin up to
+/// a tenth of a second early.
+fn seconds_after_failover(injected: &InjectedFault, results: &RunResults) -> Range<u32> {
+    let until = injected.until_ms.unwrap_or(results.workload.duration_s * 1e3);
+    let seconds = (injected.from_ms + FAILOVER_MS + 900.0) as u32 / 1000..until as u32 / 1000;
+    if injected.is_witnessed() { 0..0 } else { seconds }
+}
+
 fn overlaps(span: &Range<f64>, from: f64, until: f64) -> bool {
     from < span.end && span.start < until
 }
@@ -223,6 +233,8 @@ fn judge_one(index: usize, evidence: &Evidence) -> FaultMetrics {
         (Histogram::default(), Histogram::default(), None);
     seconds.for_each(|second| commands.add(&second.commands));
     let mut bystanders = CommandSeconds::new(bystanders_seconds(impact, results));
+    let mut hit = CommandSeconds::new(seconds_after_failover(injected, results));
+    let period = |client: &ClientLog| (results.period_ms(client.key) * 10.0).ceil() as u32;
     let mut metrics = FaultMetrics::default();
     let judged = judged.into_iter().map(|it| (clients[it].log, &hits[it]));
     for (client, hits) in judged.filter(|(client, _)| client.honest) {
@@ -236,6 +248,7 @@ fn judge_one(index: usize, evidence: &Evidence) -> FaultMetrics {
         if f64::from(client.from_ms) <= injected.from_ms && hits.contains(&index) {
             let gap = longest_gap(client, span).unwrap_or(0);
             gaps.record(gap);
+            hit.add(&client.commands, period(client));
             if client.roams {
                 metrics.roaming_players_hit += 1;
                 metrics.roaming_gap_max_ms =
@@ -246,7 +259,7 @@ fn judge_one(index: usize, evidence: &Evidence) -> FaultMetrics {
                 u64::from(f64::from(gap) > results.period_ms(client.key) + FAILOVER_MS);
         } else if !hits.iter().copied().any(is_concurrent) {
             bystander_gap = bystander_gap.max(longest_gap(client, aftermath));
-            bystanders.add(&client.commands, (results.period_ms(client.key) * 10.0).ceil() as u32);
+            bystanders.add(&client.commands, period(client));
             let disturbed = client.disruptions.iter().flat_map(|disruption| &disruption.commands);
             let disturbed = disturbed.filter(|(at, _)| watched.contains(&(*at as usize / 1000)));
             disturbed.for_each(|(_, wait_ms)| commands.record(wait_ms * 10));
@@ -266,6 +279,7 @@ fn judge_one(index: usize, evidence: &Evidence) -> FaultMetrics {
         majority: impact.majority,
         players_hit: gaps.count(),
         gap_p99_ms: gaps.quantile(0.99).zip(metrics.gap_max_ms).map(|(p99, max)| p99.min(max)),
+        hit_command_p99_ms: hit.p99_ms(),
         players_late: if alone && impact.majority && injected.machines == 1 {
             metrics.players_late
         } else {

@@ -126,6 +126,7 @@ impl<'a> Scope<'a> {
             clients_dropped: clients.iter().filter(|client| client.dropped).count() as u64,
             failover_gap_p99_ms: worst(|fault| fault.gap_p99_ms),
             failover_gap_max_ms: worst(|fault| fault.gap_max_ms),
+            hit_command_p99_ms: worst(|fault| fault.hit_command_p99_ms),
             reconnects_max: self
                 .faults
                 .iter()

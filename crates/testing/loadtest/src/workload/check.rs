@@ -1,7 +1,7 @@
 //! Validates what a workload's types cannot express: ranges, references between blocks, and
 //! combinations of keys.
 
-use super::schema::{Inputs, Population, Target, Workload};
+use super::schema::{Fault, FaultKind, Inputs, Population, Target, Workload};
 use crate::metrics::Metrics;
 use anyhow::{Context, Result, ensure};
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, SEATS_MAX, SEATS_MIN, TURN_HZ_MAX};
@@ -78,6 +78,19 @@ fn faults(workload: &Workload) -> Result<()> {
     let gateways = workload.cluster.gateways + workload.cluster.sidecars;
     for (index, it) in workload.fault.iter().enumerate() {
         interval(1.0, it.at_s, it.for_s.unwrap_or(0.0))?;
+        let starves = it.kind == FaultKind::Starve;
+        ensure!(
+            starves == it.stolen.is_some(),
+            "`starve` needs `stolen`, and no other fault takes it"
+        );
+        if let Some(share) = it.stolen {
+            within("stolen", share, 0.01, 0.99)?;
+            ensure!(it.target != Target::Archive, "the archive cannot be starved");
+            let end_s = |it: &Fault| it.at_s + it.for_s.unwrap_or(f64::INFINITY);
+            let mut pauses = workload.fault.iter().filter(|it| it.kind == FaultKind::Pause);
+            let overlaps = pauses.any(|pause| pause.at_s < end_s(it) && it.at_s < end_s(pause));
+            ensure!(!overlaps, "`starve` cannot overlap a `pause`, which uses the same signals");
+        }
         match it.target {
             Target::Gateway => ensure!(gateways > 0, "a fault needs a gateway, but there is none"),
             Target::Zone => ensure!(workload.cluster.zones > 0, "a fault needs cluster.zones"),
@@ -134,6 +147,9 @@ mod tests {
             ("inputs = { per_s = 1.0, trace = 'a' }", "either"),
             ("[[surge]]\nmatches = 'other'", "other"),
             ("[[fault]]\nkind = 'flood'", "flood"),
+            ("[[fault]]\nkind = 'starve'", "stolen"),
+            ("[[fault]]\nkind = 'starve'\nstolen = 45", "stolen is 45"),
+            ("[[fault]]\nkind = 'starve'\nstolen = 0.4\n[[fault]]\nkind = 'pause'", "overlap"),
             ("[[fault]]\ntarget = 'gateway'", "gateway"),
             ("[[fault]]\ntarget = 'zone'", "cluster.zones"),
             ("[expect]\nspeed = { max = 1 }", "speed"),

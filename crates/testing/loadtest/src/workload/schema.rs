@@ -140,6 +140,9 @@ pub struct Fault {
     pub for_s: Option<f64>,
     pub target: Target,
     pub kind: FaultKind,
+    /// The share of the machine's time that `starve` takes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stolen: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -176,6 +179,7 @@ pub enum FaultKind {
     Drain,
     Reboot,
     NewMachine,
+    Starve,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -276,7 +280,13 @@ impl Default for Misbehave {
 
 impl Default for Fault {
     fn default() -> Fault {
-        Fault { at_s: 20.0, for_s: None, target: Target::Busiest, kind: FaultKind::Kill }
+        Fault {
+            at_s: 20.0,
+            for_s: None,
+            target: Target::Busiest,
+            kind: FaultKind::Kill,
+            stolen: None,
+        }
     }
 }
 
@@ -294,7 +304,10 @@ impl Workload {
 impl FaultKind {
     /// Whether a host under this fault certainly helps no majority to save a turn.
     pub fn stops_saving(self) -> bool {
-        !matches!(self, FaultKind::SlowDisk | FaultKind::ClockJump | FaultKind::Drain)
+        !matches!(
+            self,
+            FaultKind::SlowDisk | FaultKind::ClockJump | FaultKind::Drain | FaultKind::Starve
+        )
     }
 }
 

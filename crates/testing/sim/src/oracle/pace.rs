@@ -93,6 +93,8 @@ impl Pace {
         let late = self.unexcused(from, to).saturating_sub(period);
         tally.add("turns that were over 250 ms late", u64::from(late > QUIET));
         tally.peak("ms late at most, whatever the faults", late.as_millis() as u64);
+        let is_noticeable = late > ms(30) && self.disruptions_near(from, to).next().is_none();
+        tally.add("turns that were over 30 ms late, outside failovers", is_noticeable.into());
         if self.fault_mode == FaultMode::Overlapping || late <= ms(50) {
             return Ok(());
         }

@@ -114,6 +114,22 @@ fn the_worst_second_counts_bystanders_alone_until_after_the_return() {
 }
 
 #[test]
+fn the_hit_players_commands_count_from_two_seconds_after_the_fault_until_it_is_undone() {
+    let p99 = |edge, slow_at_ms: u32| {
+        let mut clients = vec![player(2, 1, &[]), player(3, edge, &[])];
+        for at_ms in (0..30_000).step_by(100) {
+            let is_slow = at_ms / 1000 == slow_at_ms / 1000;
+            clients[0].commands.record(at_ms, 500, 1000);
+            clients[1].commands.record(at_ms, if is_slow { 2000 } else { 500 }, 1000);
+        }
+        metrics(&results(clients, vec![kill(1, 10_001.0, 15_001.0)])).hit_command_p99_ms
+    };
+    let (prompt, slow) = (Some(115.2), Some(200.0));
+    assert_eq!([11_000, 12_000, 14_000, 15_000].map(|at| p99(1, at)), [prompt, slow, slow, prompt]);
+    assert_eq!(p99(3, 12_000), prompt);
+}
+
+#[test]
 fn the_roaming_players_that_a_fault_hit_are_counted_and_timed_apart() {
     let roaming = |client| ClientLog { roams: true, ..client };
     let (hit, bystander) = (roaming(player(1, 1, &[(9950, 300)])), roaming(player(3, 3, &[])));
