@@ -5,7 +5,7 @@
 use ironfield_fuzz::Edit;
 use ironfield_protocol::Time;
 use ironfield_transport_udp::PACKET_MAX;
-use ironfield_transport_udp::fuzzing::{Body, Channel, Side};
+use ironfield_transport_udp::fuzzing::{Body, Channel, Form, Side};
 use std::time::Duration;
 
 #[derive(arbitrary::Arbitrary, Debug)]
@@ -26,7 +26,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
     let mut now = Time::ZERO;
     let mut ends =
         [Side::Client, Side::Server].map(|side| Channel::new(now, side, Duration::from_millis(20)));
-    let (mut sent, mut numbers): ([Vec<(u32, Vec<u8>)>; 2], _) = (Default::default(), [1; 2]);
+    let (mut sent, mut numbers): ([Vec<(u32, Form, Vec<u8>)>; 2], _) = (Default::default(), [1; 2]);
     for step in steps {
         match step {
             Step::Write { end, len } => _ = ends[usize::from(end)].write(&vec![0; len.into()]),
@@ -36,9 +36,11 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
             Step::Close { end } => ends[usize::from(end)].close(now),
             Step::Deliver { end, place, edits } if !sent[usize::from(!end)].is_empty() => {
                 let waiting = &mut sent[usize::from(!end)];
-                let (number, mut plain) = waiting.remove(usize::from(place) % waiting.len());
+                let (number, form, mut plain) = waiting.remove(usize::from(place) % waiting.len());
                 edits.iter().for_each(|edit| edit.apply(&mut plain));
-                if let Some((body, data)) = Body::parse(&plain) {
+                if let Form::Lean(lean) = form {
+                    ends[usize::from(end)].receive_lean(now, number, lean, &plain);
+                } else if let Some((body, data)) = Body::parse(&plain) {
                     ends[usize::from(end)].receive(now, number, &body, data);
                 }
             }
@@ -48,9 +50,9 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
         let each = ends.iter_mut().zip(&mut sent).zip(&mut numbers).zip(LIMITS);
         for (((end, sent), number), (packets_max, window)) in each {
             let (mut plain, first) = (Vec::new(), *number);
-            while end.transmit(now, *number, &mut plain).is_some() {
+            while let Some(form) = end.transmit(now, *number, &mut plain) {
                 assert!(plain.len() + 13 + 16 <= PACKET_MAX && *number - first < packets_max);
-                sent.push((*number, plain.clone()));
+                sent.push((*number, form, plain.clone()));
                 *number += 1;
             }
             assert!(end.deadline() > now && end.readable().len() <= window);

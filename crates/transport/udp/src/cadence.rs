@@ -20,6 +20,11 @@ pub struct Cadence {
 }
 
 impl Cadence {
+    /// Whether the last burst began too long ago for a packet to overtake it now.
+    pub fn is_after_a_pause(&self, now: Time) -> bool {
+        now > self.last_burst + BRISK_GAP_MAX
+    }
+
     /// Notes that a burst begins, and returns whether it can do without an acknowledgement of its own.
     pub fn begin_burst(&mut self, now: Time) -> bool {
         let is_soon = now <= std::mem::replace(&mut self.last_burst, now) + BRISK_GAP_MAX;

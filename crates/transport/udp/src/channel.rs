@@ -2,13 +2,14 @@
 //! is the same code at both ends, and knows nothing of keys or addresses.
 
 use crate::Closed;
+use crate::lean::{self, BriefAck, Kind, Lean};
 use crate::loss::{LossCounter, Losses};
 use crate::receiver::{BUFFER_KEPT, Receiver};
 use crate::redundancy::{PathHistory, Supply};
 use crate::sender::{Plan, Sender};
 use crate::wire::{
-    Body, CONGESTED, Form, LAST, LOSSY, OVERHEAD_MAX, PACKET_MAX, RANGE_LEN_MAX, SHORT_AHEAD_MAX,
-    StreamHeader, URGENT, WIDE,
+    Body, CONGESTED, Form, LAST, LOSSY, OVERHEAD_MAX, PACKET_MAX, RANGE_LEN_MAX, READS_LEAN,
+    SHORT_AHEAD_MAX, StreamHeader, URGENT, WIDE,
 };
 use ironfield_protocol::{Time, frame};
 use std::ops::Range;
@@ -71,8 +72,15 @@ impl Side {
 /// A packet that a channel has decided to send.
 pub(crate) struct Draft {
     pub form: Form,
-    body: Body,
+    front: Front,
     bytes: Range<u64>,
+}
+
+/// What precedes the data in a packet's plaintext.
+enum Front {
+    Nothing,
+    BriefAck(BriefAck),
+    Body(Body),
 }
 
 /// One end of the reliable byte stream, below the encryption.
@@ -82,6 +90,10 @@ pub struct Channel {
     receiver: Receiver,
     /// The highest packet number received, and when.
     newest: (u32, Time),
+    /// The highest packet whose data had a known place in the stream, and where that data ended.
+    placed: (u32, u64),
+    /// When more of the stream last arrived in order.
+    advanced_at: Time,
     /// When a packet was last sent.
     last_sent: Time,
     /// When an acknowledgement must be sent, even in a packet of its own.
@@ -94,6 +106,8 @@ pub struct Channel {
     /// closes.
     linger_until: Time,
     is_dismissed: bool,
+    /// Whether the client reads lean packets, as far as this end knows.
+    reads_lean: bool,
     closed: Option<Closed>,
 }
 
@@ -106,6 +120,8 @@ impl Channel {
             sender: Sender::new(other.window(), other.ack_delay(), round_trip),
             receiver: Receiver::new(side.window()),
             newest: (0, now),
+            placed: (0, 0),
+            advanced_at: now,
             last_sent: now,
             // The server opens the connection only when the client has used its keys.
             ack_at: if side == Side::Client { now } else { Time::NEVER },
@@ -114,6 +130,7 @@ impl Channel {
             announced_flags: 0,
             linger_until: Time::NEVER,
             is_dismissed: false,
+            reads_lean: side == Side::Client,
             closed: None,
         }
     }
@@ -131,6 +148,23 @@ impl Channel {
     /// Notes that the client has been told to go, which it may never read.
     pub(crate) fn dismiss(&mut self) {
         self.is_dismissed = true;
+    }
+
+    /// Makes a client ask for no more lean packets.
+    pub(crate) fn refuse_lean(&mut self) {
+        if std::mem::take(&mut self.reads_lean) {
+            self.ack_at = Time::ZERO;
+        }
+    }
+
+    /// Whether a server's write of `len` bytes would as a rule leave in a lean packet.
+    pub(crate) fn is_lean(&self, len: usize) -> bool {
+        self.reads_lean && len as u64 <= lean::DATA_MAX
+    }
+
+    /// Every byte before this offset has arrived.
+    pub(crate) fn through(&self) -> u64 {
+        self.receiver.through()
     }
 
     /// Widens a server's window, for good. Its next packet tells the client.
@@ -244,6 +278,26 @@ impl Channel {
         Losses { inbound, ..Losses::default() }
     }
 
+    /// Handles the plaintext of the authenticated lean packet `number`.
+    pub fn receive_lean(&mut self, now: Time, number: u32, lean: Lean, plain: &[u8]) {
+        let placed = self.placed;
+        let known = lean.offset.or((number.checked_sub(1) == Some(placed.0)).then_some(placed.1));
+        let offset = known.unwrap_or(0);
+        let (body, data) = match (lean.kind, plain.split_first_chunk()) {
+            (Kind::Data, _) => (Body::Data { offset }, plain),
+            (Kind::Acknowledging, Some((&brief, data))) => {
+                let (flags, ack) = (BriefAck(brief).flags(), self.sender.expand(BriefAck(brief)));
+                (Body::Stream(StreamHeader { flags, ack, offset }), data)
+            }
+            (Kind::Acknowledging, None) => return self.fail(Closed::Violation),
+        };
+        self.receive(now, number, &body, if known.is_some() { data } else { &[] });
+        if known.is_none() {
+            // The packet before is missing, so this one's data will come again with the repair of that.
+            (self.placed, self.ack_at) = (placed, Time::ZERO);
+        }
+    }
+
     /// Handles the body and the data that were in authenticated packet `number`. The caller deals
     /// with challenges and responses, so one that gets here was sent in the wrong direction.
     pub fn receive(&mut self, now: Time, number: u32, body: &Body, data: &[u8]) {
@@ -264,6 +318,10 @@ impl Channel {
         }
         let is_newest = number > self.newest.0;
         let mut losses = self.note_arrival(now, number);
+        let through = self.receiver.through();
+        if let Body::Stream(StreamHeader { offset, .. }) | Body::Data { offset } = body {
+            self.placed = self.placed.max((number, offset.saturating_add(data.len() as u64)));
+        }
         let outcome = match body {
             Body::Stream(header) if is_newest => self
                 .on_report(now, header, &mut losses)
@@ -272,6 +330,9 @@ impl Channel {
             Body::Data { offset } => self.on_data(now, *offset, data, offer),
             Body::Challenge(_) | Body::Response(_) => Err(Closed::Violation),
         };
+        if self.receiver.through() > through {
+            self.advanced_at = now;
+        }
         if let Err(why) = outcome {
             self.fail(why);
         }
@@ -292,6 +353,7 @@ impl Channel {
         self.sender.acknowledged(now, &header.ack)?;
         match self.side {
             Side::Server => {
+                self.reads_lean = header.flags & READS_LEAN != 0;
                 losses.outbound = self.losses.on_report(now, header, &mut self.sender.round_trip)
             }
             Side::Client if header.flags & CONGESTED != 0 => self.set_supply(now, Supply::Short),
@@ -387,15 +449,19 @@ impl Channel {
         if plan.has_new_bytes {
             self.path.on_new_bytes_sent(now);
         }
-        let (body, form) = self.body(now, number, &plan);
+        let (front, form) = self.front(now, number, &plan);
         self.last_sent = now;
-        Some(Draft { form, body, bytes: plan.bytes })
+        Some(Draft { form, front, bytes: plan.bytes })
     }
 
     /// Appends the plaintext of the last draft to `out`.
     #[inline]
     pub(crate) fn put(&self, draft: &Draft, out: &mut Vec<u8>) {
-        frame::put_value(out, &draft.body);
+        match &draft.front {
+            Front::Nothing => {}
+            Front::BriefAck(brief) => out.extend_from_slice(&brief.0),
+            Front::Body(body) => frame::put_value(out, body),
+        }
         self.sender.copy(draft.bytes.clone(), out);
     }
 
@@ -419,12 +485,12 @@ impl Channel {
         }
     }
 
-    /// Builds the body for `plan`. It leaves out the flags and the acknowledgement if they would
+    /// Builds what precedes the data of `plan`. It leaves out the flags and the acknowledgement if they would
     /// tell the other end nothing new.
-    fn body(&mut self, now: Time, number: u32, plan: &Plan) -> (Body, Form) {
+    fn front(&mut self, now: Time, number: u32, plan: &Plan) -> (Front, Form) {
         let flag = |flag, is_set| if is_set { flag } else { 0 };
         let of_this_side = match self.side {
-            Side::Client => self.losses.flags(),
+            Side::Client => self.losses.flags() | flag(READS_LEAN, self.reads_lean),
             Side::Server => {
                 flag(CONGESTED, self.is_congested())
                     | flag(WIDE, self.receiver.window() == WIDE_WINDOW)
@@ -436,16 +502,40 @@ impl Channel {
         // Under congestion any one packet may well be lost, so each says so.
         let has_news =
             flags != self.announced_flags || self.ack_at != Time::NEVER || self.is_congested();
-        if self.side == Side::Server
-            && !has_news
-            && self.sender.packets_ahead(number) <= SHORT_AHEAD_MAX
-        {
-            return (Body::Data { offset }, Form::Short);
+        let may_be_short =
+            self.side == Side::Server && self.sender.packets_ahead(number) <= SHORT_AHEAD_MAX;
+        // Retransmissions and probes are never lean, so they get through to a client that has given lean packets up.
+        let may_be_lean = may_be_short
+            && self.is_lean((plan.bytes.end - offset) as usize)
+            && self.sender.outstanding() < lean::OUTSTANDING_MAX
+            && (plan.has_new_bytes || !plan.urgent);
+        if may_be_lean && !has_news {
+            return (Front::Nothing, self.lean_form(number, Kind::Data, plan));
+        } else if may_be_short && !has_news {
+            return (Front::Body(Body::Data { offset }), Form::Short);
         }
+        // A client that asks for an acknowledgement may have more in flight than a brief one can express.
+        let may_be_brief = may_be_lean && self.ack_at != Time::ZERO;
         let delay_ms = (now - self.newest.1).as_millis().try_into().unwrap_or(u16::MAX);
         let ack = self.receiver.acknowledge(self.newest.0, delay_ms);
         (self.announced_flags, self.ack_at) = (lasting, Time::NEVER);
-        (Body::Stream(StreamHeader { flags, ack, offset }), Form::Full)
+        let header = StreamHeader { flags, ack, offset };
+        match BriefAck::new(&header, now - self.advanced_at).filter(|_| may_be_brief) {
+            Some(brief) => {
+                (Front::BriefAck(brief), self.lean_form(number, Kind::Acknowledging, plan))
+            }
+            None => (Front::Body(Body::Stream(header)), Form::Full),
+        }
+    }
+
+    /// Leaves the offset out if the client is all but sure to have had the packet before.
+    fn lean_form(&mut self, number: u32, kind: Kind, plan: &Plan) -> Form {
+        let follows =
+            plan.follows && self.sender.packets_ahead(number) <= lean::FOLLOWING_AHEAD_MAX;
+        if follows {
+            self.sender.note_dependent(number);
+        }
+        Form::Lean(Lean { kind, offset: (!follows).then_some(plan.bytes.start) })
     }
 }
 

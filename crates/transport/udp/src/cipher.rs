@@ -3,10 +3,16 @@
 //! The client knows the server's public key in advance, and authenticates itself later with its
 //! ticket. Both ends contribute fresh keys to every connection before any data is sent. So no nonce
 //! is reused after a restart, and replaying a handshake achieves nothing.
+//!
+//! Lean packets have a tag of 8 bytes, which would make AES-GCM weak. They are sealed with
+//! Ascon-AEAD128, whose standard (NIST SP 800-232) allows that length, under a key of their own.
 
+use crate::lean::{self, Lean};
 use crate::wire::{
     self, ConnectionId, Form, HandshakeRequest, HandshakeResponse, PACKET_MAX, Packet, Token,
 };
+use ascon_aead::TruncatedAsconAead128;
+use ascon_aead::aead::{AeadInOut, KeyInit, consts::U8};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use snow::resolvers::{DefaultResolver, FallbackResolver, RingResolver};
 use snow::{Builder, HandshakeState};
@@ -17,6 +23,10 @@ const PROLOGUE: &[u8] = b"ironfield datagram 1";
 /// The most packets that one key encrypts, which is 50 days of play. It is the limit for AES-GCM
 /// and packets of this size in RFC 9001, appendix B.1.
 const PACKETS_MAX: u32 = 1 << 28;
+
+/// A client tries to open this many lean packets that turn out to be forged, and then no more. So
+/// the chance that a connection ever accepts a forgery is 2^-57, as RFC 9001 asks in section 6.6.
+const FORGERIES_MAX: u8 = 128;
 
 /// The public half of a server's X25519 key.
 pub fn public_key(secret: &[u8; 32]) -> [u8; 32] {
@@ -79,6 +89,25 @@ impl Key {
     fn expand(&self) -> LessSafeKey {
         LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &self.0).expect("the length is right"))
     }
+
+    /// The cipher of lean packets. Its key is the first half of Noise's `REKEY` of this one, which uses a nonce that no packet has.
+    fn lean(&self) -> LeanCipher {
+        let (mut key, mut nonce) = ([0; 16], [0; 12]);
+        nonce[4..].fill(0xff);
+        let nonce = Nonce::assume_unique_for_key(nonce);
+        let tag = self.expand().seal_in_place_separate_tag(nonce, Aad::empty(), &mut key);
+        _ = tag.expect("a key is short");
+        LeanCipher::new(&key.into())
+    }
+}
+
+/// It needs no expanded key, so it takes 16 bytes.
+type LeanCipher = TruncatedAsconAead128<U8>;
+
+/// Binds all that a lean packet's header stands for.
+fn lean_nonce(number: u32, lean: Lean) -> [u8; 16] {
+    let offset = lean.offset.unwrap_or(u64::MAX);
+    (u128::from(number) | (lean.kind as u128) << 32 | u128::from(offset) << 64).to_le_bytes()
 }
 
 fn nonce(number: u32) -> Nonce {
@@ -92,6 +121,8 @@ pub struct Cipher {
     sending: Key,
     receiving: Key,
     expanded_sending: Option<Box<LessSafeKey>>,
+    lean: LeanCipher,
+    forgeries: u8,
     sent: u32,
     newest: u32,
     /// The replay window. Bit `n` is set once packet `newest - n` has been accepted.
@@ -114,7 +145,16 @@ impl Cipher {
             noise.is_handshake_finished().then(|| noise.dangerously_get_raw_split())?;
         let (sending, receiving) = if noise.is_initiator() { (up, down) } else { (down, up) };
         let (sending, receiving) = (Key(sending), Key(receiving));
-        Some(Cipher { sending, receiving, expanded_sending: None, sent: 0, newest: 0, accepted: 1 })
+        Some(Cipher {
+            sending,
+            receiving,
+            expanded_sending: None,
+            lean: Key(down).lean(),
+            forgeries: 0,
+            sent: 0,
+            newest: 0,
+            accepted: 1,
+        })
     }
 
     /// Spends memory on sealing faster.
@@ -155,10 +195,19 @@ impl Cipher {
             Direction::Down(Form::Short) => {
                 Packet::ShortDown { low_bits: number as u8, ciphertext }
             }
+            Direction::Down(Form::Lean(lean)) => {
+                Packet::Lean { header: lean::Header::new(number, lean), ciphertext }
+            }
         };
         header.put(out);
         let start = out.len();
         put(out);
+        if let Direction::Down(Form::Lean(lean)) = direction {
+            let (nonce, plain) = (lean_nonce(number, lean).into(), &mut out[start..]);
+            let tag = self.lean.encrypt_inout_detached(&nonce, &[], plain.into());
+            out.extend_from_slice(&tag.expect("a packet is short"));
+            return true;
+        }
         let key = match &self.expanded_sending {
             Some(key) => &**key,
             None => &self.sending.expand(),
@@ -176,20 +225,50 @@ impl Cipher {
         ciphertext: &[u8],
         to: &'a mut Scratch,
     ) -> Option<&'a [u8]> {
-        let age = self.newest.checked_sub(number);
-        if age.is_some_and(|age| self.accepted.checked_shr(age).is_none_or(|bits| bits & 1 == 1)) {
-            return None;
-        }
-        let to = to.get_mut(..ciphertext.len())?;
+        let to = to.get_mut(..ciphertext.len()).filter(|_| self.is_new(number))?;
         to.copy_from_slice(ciphertext);
         let plain = self.receiving.expand().open_in_place(nonce(number), Aad::empty(), to).ok()?;
-        if let Some(age) = age {
+        self.accept(number);
+        Some(plain)
+    }
+
+    /// The same for a lean packet, at a client.
+    pub fn decrypt_lean<'a>(
+        &mut self,
+        number: u32,
+        lean: Lean,
+        ciphertext: &[u8],
+        to: &'a mut Scratch,
+    ) -> Option<&'a [u8]> {
+        let (ciphertext, &tag) = ciphertext.split_last_chunk::<{ lean::TAG_LEN }>()?;
+        let may_try = self.is_new(number) && self.opens_lean();
+        let plain = to.get_mut(..ciphertext.len()).filter(|_| may_try)?;
+        plain.copy_from_slice(ciphertext);
+        let nonce = lean_nonce(number, lean).into();
+        let opened = self.lean.decrypt_inout_detached(&nonce, &[], plain.into(), &tag.into());
+        self.forgeries += u8::from(opened.is_err());
+        opened.ok()?;
+        self.accept(number);
+        Some(plain)
+    }
+
+    /// Whether the limit on forgeries still allows lean packets.
+    pub fn opens_lean(&self) -> bool {
+        self.forgeries < FORGERIES_MAX
+    }
+
+    fn is_new(&self, number: u32) -> bool {
+        let age = self.newest.checked_sub(number);
+        !age.is_some_and(|age| self.accepted.checked_shr(age).is_none_or(|bits| bits & 1 == 1))
+    }
+
+    fn accept(&mut self, number: u32) {
+        if let Some(age) = self.newest.checked_sub(number) {
             self.accepted |= 1 << age;
         } else {
             self.accepted = self.accepted.checked_shl(number - self.newest).unwrap_or(0) | 1;
             self.newest = number;
         }
-        Some(plain)
     }
 
     pub fn newest(&self) -> u32 {
@@ -216,6 +295,20 @@ mod tests {
         let mut sealed = [0; 21];
         noise.write_message(0x0102_0304, b"input", &mut sealed).unwrap();
         assert_eq!(server.decrypt(0x0102_0304, &sealed, scratch), Some(&b"input"[..]));
+    }
+
+    #[test]
+    fn a_lean_packet_is_ascon_under_the_key_that_noise_rekeys_to() {
+        use snow::resolvers::CryptoResolver;
+        let mut noise = RingResolver.resolve_cipher(&snow::params::CipherChoice::AESGCM).unwrap();
+        noise.set(&[7; 32]);
+        let mut rekeyed = [0; 48];
+        noise.encrypt(u64::MAX, &[], &[0; 32], &mut rekeyed);
+        let whole = ascon_aead::AsconAead128::new(&wire::prefix::<16>(&rekeyed).into());
+        let (mut ours, mut theirs, nonce) = (*b"turn", *b"turn", [1; 16].into());
+        let tag = Key([7; 32]).lean().encrypt_inout_detached(&nonce, &[], ours[..].as_mut().into());
+        let whole_tag = whole.encrypt_inout_detached(&nonce, &[], theirs[..].as_mut().into());
+        assert_eq!((ours, &tag.unwrap()[..]), (theirs, &whole_tag.unwrap()[..8]));
     }
 
     #[test]

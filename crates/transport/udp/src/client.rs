@@ -3,6 +3,7 @@
 use crate::Closed;
 use crate::channel::{Channel, Side};
 use crate::cipher::{Cipher, Direction, Initiator};
+use crate::lean;
 use crate::wire::{
     self, Body, ConnectionId, HandshakeRequest, HandshakeResponse, KeyHint, PACKET_MAX, Packet,
     Token,
@@ -66,6 +67,14 @@ impl Client {
             give_up_at: now + HANDSHAKE_MAX,
         };
         Ok(Client { state: State::Handshaking(handshaking), early: Vec::new() })
+    }
+
+    /// Makes an open connection ask for no lean packets, as a client of version 1 does. It is for tests.
+    #[doc(hidden)]
+    pub fn refuse_lean(&mut self) {
+        if let State::Open(open) = &mut self.state {
+            open.channel.refuse_lean();
+        }
     }
 
     /// Whether the server has answered and proved itself.
@@ -163,6 +172,9 @@ impl Client {
             (State::Open(open), Some(Packet::ShortDown { low_bits, ciphertext })) => {
                 open.receive(now, wire::expand_number(low_bits, open.cipher.newest()), ciphertext);
             }
+            (State::Open(open), Some(Packet::Lean { header, ciphertext })) => {
+                open.receive_lean(now, header, ciphertext);
+            }
             (State::Open(open), Some(Packet::Reset(token))) if token.ct_eq(&open.reset).into() => {
                 open.channel.fail(Closed::Reset);
             }
@@ -234,6 +246,17 @@ impl Open {
             }
             Some((body, data)) => self.channel.receive(now, number, &body, data),
             None => self.channel.fail(Closed::Violation),
+        }
+    }
+
+    fn receive_lean(&mut self, now: Time, header: lean::Header, ciphertext: &[u8]) {
+        let mut scratch = [0; PACKET_MAX];
+        if let Some((number, lean)) = header.expand(self.cipher.newest(), self.channel.through())
+            && let Some(plain) = self.cipher.decrypt_lean(number, lean, ciphertext, &mut scratch)
+        {
+            self.channel.receive_lean(now, number, lean, plain);
+        } else if !self.cipher.opens_lean() {
+            self.channel.refuse_lean();
         }
     }
 

@@ -15,6 +15,7 @@ mod channel;
 mod cipher;
 mod client;
 mod congestion;
+mod lean;
 mod loss;
 mod packet_size;
 mod receiver;
@@ -54,5 +55,5 @@ pub enum Closed {
 #[doc(hidden)]
 pub mod fuzzing {
     pub use crate::channel::{Channel, Side};
-    pub use crate::wire::Body;
+    pub use crate::wire::{Body, Form};
 }

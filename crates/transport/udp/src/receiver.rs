@@ -51,6 +51,10 @@ impl Receiver {
         self.window = window as u32;
     }
 
+    pub fn through(&self) -> u64 {
+        self.through
+    }
+
     pub fn has_gap(&self) -> bool {
         !self.ranges.is_empty()
     }

@@ -6,6 +6,7 @@
 use crate::Closed;
 use crate::cadence::{BRISK_GAP_MAX, Cadence};
 use crate::congestion::{RoundTrip, Window};
+use crate::lean::BriefAck;
 use crate::packet_size::PacketSize;
 use crate::receiver::{BUFFER_KEPT, RANGES_MAX};
 use crate::redundancy::{Redundancy, Repeat};
@@ -76,12 +77,14 @@ pub struct Plan {
     pub urgent: bool,
     /// Whether some of the bytes have never been sent before.
     pub has_new_bytes: bool,
+    /// Whether they follow those of the packet before, on a path that will neither lose that nor deliver it later.
+    pub follows: bool,
 }
 
 impl Plan {
     /// A plan to send bytes that have been sent before, or none.
     pub fn again(bytes: Range<u64>, urgent: bool) -> Plan {
-        Plan { bytes, urgent, has_new_bytes: false }
+        Plan { bytes, urgent, has_new_bytes: false, follows: false }
     }
 }
 
@@ -115,6 +118,9 @@ pub struct Sender {
     arrived: u32,
     /// The highest packet number that has been sent.
     numbered: u32,
+    /// The last packet with new bytes, and the last whose bytes are of no use without the packet before it.
+    last_new: u32,
+    last_dependent: u32,
     pub round_trip: RoundTrip,
     window: Window,
     packet_size: PacketSize,
@@ -149,6 +155,8 @@ impl Sender {
             lost: VecDeque::new(),
             arrived: 0,
             numbered: 0,
+            last_new: 0,
+            last_dependent: 0,
             round_trip: RoundTrip::new(round_trip),
             window: Window::new(),
             packet_size: PacketSize::default(),
@@ -312,6 +320,9 @@ impl Sender {
             self.packet_size.lost(now, flight.len());
             self.lost.push_back(flight.bytes());
             self.time_loss();
+            if flight.number < self.last_dependent && !self.flights.is_empty() {
+                self.loss_at = now;
+            }
         }
         let room = self.packet_size.limit(now, room);
         let mut plan = if let Some((bytes, again)) = self.next_bytes(room) {
@@ -331,7 +342,7 @@ impl Sender {
                     .then(|| Box::new((now + DUPLICATE_AFTER, bytes.clone())));
                 Plan::again(bytes, true)
             } else {
-                self.plan_new_bytes(now, bytes, room, redundancy)
+                self.plan_new_bytes(now, number, bytes, room, redundancy)
             }
         } else if let Some(repair) = self.repair.take_if(|it| it.0 <= now) {
             let Range { start, end } = repair.1;
@@ -377,6 +388,7 @@ impl Sender {
     fn plan_new_bytes(
         &mut self,
         now: Time,
+        number: u32,
         new: Range<u64>,
         room: u64,
         redundancy: Redundancy,
@@ -385,6 +397,10 @@ impl Sender {
         if self.duplicate_at == Time::NEVER && self.had_ended_burst {
             self.burst_start = new.start;
         }
+        let follows = std::mem::replace(&mut self.last_new, number) + 1 == number
+            && self.cadence.is_after_a_pause(now)
+            && redundancy.repeat == Repeat::Nothing
+            && redundancy.trusts_path;
         if std::mem::replace(&mut self.had_ended_burst, ends_burst) {
             self.is_burst_patient = self.cadence.begin_burst(now) && redundancy.trusts_path;
         }
@@ -400,7 +416,7 @@ impl Sender {
         };
         let start = wanted.max(self.tail(room).start).min(new.start);
         let urgent = !ends_burst || self.sent - self.acked > REPEAT_MAX;
-        Plan { bytes: start..new.end, urgent, has_new_bytes: true }
+        Plan { bytes: start..new.end, urgent, has_new_bytes: true, follows }
     }
 
     /// Takes the next bytes to duplicate from before a burst's last packet. A burst that a repeat covers
@@ -414,6 +430,24 @@ impl Sender {
             self.burst_start = self.newest_start.min(start + room);
             start..self.burst_start
         })
+    }
+
+    /// How many bytes have been sent and not acknowledged.
+    pub fn outstanding(&self) -> u64 {
+        self.sent - self.acked
+    }
+
+    /// Expands an acknowledgement of what this has sent. It times the packet that ended where it does.
+    pub fn expand(&self, brief: BriefAck) -> Ack {
+        let through = brief.through(self.acked);
+        let last = self.flights.iter().find(|flight| flight.bytes().end == through);
+        let newest = last.map_or(0, |flight| flight.number);
+        Ack { newest, delay_ms: brief.delay_ms(), through, ..Ack::default() }
+    }
+
+    /// Notes that packet `number` has left without its offset. If an earlier one is lost, so are its bytes.
+    pub fn note_dependent(&mut self, number: u32) {
+        self.last_dependent = number;
     }
 
     /// How many packets would be unacknowledged once packet `number` is sent.

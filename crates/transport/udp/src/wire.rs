@@ -1,6 +1,7 @@
 //! The layout of each packet. No answer to an unverified address is longer than the packet that it
 //! answers, so a server cannot be used to amplify an attack.
 
+use crate::lean::{self, Lean};
 use serde::{Deserialize, Serialize};
 
 /// The largest packet. With IPv6 and UDP headers it is under the 1,280 bytes that every IPv6 path
@@ -87,6 +88,10 @@ pub enum Packet<'a> {
         low_bits: u8,
         ciphertext: &'a [u8],
     },
+    Lean {
+        header: lean::Header,
+        ciphertext: &'a [u8],
+    },
     Reset(Token),
 }
 
@@ -113,7 +118,10 @@ impl<'a> Packet<'a> {
             DOWN => Packet::Down { number: number(rest)?, ciphertext: rest },
             SHORT_DOWN.. => Packet::ShortDown { low_bits: kind & !SHORT_DOWN, ciphertext: rest },
             RESET => Packet::Reset(*take(rest)?),
-            _ => return None,
+            _ => {
+                let (header, ciphertext) = lean::Header::parse(datagram)?;
+                Packet::Lean { header, ciphertext }
+            }
         })
     }
 
@@ -136,6 +144,7 @@ impl<'a> Packet<'a> {
             Packet::ShortDown { low_bits, ciphertext } => {
                 put(&[&[SHORT_DOWN | low_bits], ciphertext])
             }
+            Packet::Lean { header, ciphertext } => put(&[header.bytes(), ciphertext]),
             Packet::Reset(token) => put(&[&[RESET], token]),
         }
     }
@@ -180,6 +189,8 @@ pub const LOSSY: u8 = 1 << 1;
 pub const LAST: u8 = 1 << 2;
 /// A flag by which a server says that it is congested, so that lateness is no cause for alarm.
 pub const CONGESTED: u8 = 1 << 3;
+/// The same bit from a client, which says that it reads lean packets. Being authenticated, it cannot be added or removed on the way.
+pub const READS_LEAN: u8 = 1 << 3;
 /// A flag by which a server says that its window has widened. A client's flags use this bit otherwise.
 pub const WIDE: u8 = 1 << 4;
 /// A client's flags, from this bit up, are the low bits of how many packets it has missed.
@@ -192,6 +203,8 @@ pub enum Form {
     Full,
     /// One byte, with the low bits of the number.
     Short,
+    /// One byte or three, and a short tag.
+    Lean(Lean),
 }
 
 /// What one end has received from the other.

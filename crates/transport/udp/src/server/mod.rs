@@ -248,13 +248,15 @@ impl Server {
     }
 
     /// Like [`write`](Self::write), but adds the packets to `batch` at once, unless the connection has to wait for its
-    /// turn to send. It is for connections that are written to all the time, and keeps 544 bytes more for each.
+    /// turn to send. It is for connections that are written to all the time, and keeps 544 bytes more for each whose packets are not lean.
     pub fn send(&mut self, now: Time, handle: Handle, bytes: &[u8], batch: &mut Batch) -> usize {
         if self.connections[handle.0].in_senders || self.pacer.pacing().limit.is_some() {
             return self.write(handle, bytes);
         }
         let taken = self.take(handle, bytes);
-        self.connections[handle.0].cipher.keep_expanded();
+        if !self.connections[handle.0].channel.is_lean(taken) {
+            self.connections[handle.0].cipher.keep_expanded();
+        }
         let mut left = if taken <= BURST_MAX * PACKET_MAX { BURST_MAX } else { 1 };
         while let Some(to) = self.seal_next(now, handle.0, &mut batch.bytes) {
             batch.end_packet(to, true);

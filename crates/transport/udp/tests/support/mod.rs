@@ -180,6 +180,8 @@ pub struct Wire<C = Client, S = Server> {
     pub player: Application,
     pub edge: Application,
     pub tally: [Tally; 2],
+    /// The last packet that the server sent, whether or not it was lost.
+    pub last_down: Vec<u8>,
     /// By arrival: each packet's direction, and the client's address as it was sent.
     under_way: BTreeMap<(Time, u64), (usize, SocketAddr, Vec<u8>)>,
 }
@@ -203,6 +205,7 @@ impl<C: ClientEnd, S: ServerEnd> Wire<C, S> {
             player: Application::default(),
             edge: Application::default(),
             tally: Default::default(),
+            last_down: Vec::new(),
             under_way: BTreeMap::new(),
         }
     }
@@ -240,6 +243,7 @@ impl<C: ClientEnd, S: ServerEnd> Wire<C, S> {
             self.launch(UP, self.client_address, std::mem::take(&mut packet));
         }
         while let Some(to) = self.server.transmit(self.now, &mut packet) {
+            self.last_down.clone_from(&packet);
             self.launch(DOWN, to, std::mem::take(&mut packet));
         }
         let arrival = self.under_way.keys().next().map_or(Time::NEVER, |key| key.0);
