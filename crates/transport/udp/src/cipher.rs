@@ -225,7 +225,7 @@ impl Cipher {
         ciphertext: &[u8],
         to: &'a mut Scratch,
     ) -> Option<&'a [u8]> {
-        let to = to.get_mut(..ciphertext.len()).filter(|_| self.is_new(number))?;
+        let to = to.get_mut(..ciphertext.len()).filter(|_| !self.may_be_replayed(number))?;
         to.copy_from_slice(ciphertext);
         let plain = self.receiving.expand().open_in_place(nonce(number), Aad::empty(), to).ok()?;
         self.accept(number);
@@ -241,7 +241,7 @@ impl Cipher {
         to: &'a mut Scratch,
     ) -> Option<&'a [u8]> {
         let (ciphertext, &tag) = ciphertext.split_last_chunk::<{ lean::TAG_LEN }>()?;
-        let may_try = self.is_new(number) && self.opens_lean();
+        let may_try = !self.may_be_replayed(number) && self.opens_lean();
         let plain = to.get_mut(..ciphertext.len()).filter(|_| may_try)?;
         plain.copy_from_slice(ciphertext);
         let nonce = lean_nonce(number, lean).into();
@@ -257,9 +257,9 @@ impl Cipher {
         self.forgeries < FORGERIES_MAX
     }
 
-    fn is_new(&self, number: u32) -> bool {
+    fn may_be_replayed(&self, number: u32) -> bool {
         let age = self.newest.checked_sub(number);
-        !age.is_some_and(|age| self.accepted.checked_shr(age).is_none_or(|bits| bits & 1 == 1))
+        age.is_some_and(|age| self.accepted.checked_shr(age).is_none_or(|bits| bits & 1 == 1))
     }
 
     fn accept(&mut self, number: u32) {
