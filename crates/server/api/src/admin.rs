@@ -11,10 +11,11 @@ pub mod retirement;
 
 use crate::admin::acceptance::Loss;
 use crate::admin::drain::Drain;
-use crate::cell::health::{CheckHealth, Evidence, listed};
+use crate::cell::health::{CheckHealth, gather};
 use crate::rpc::leader::AtCore;
 use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
 use crate::{Error, Node, Result};
+use ironfield_core_host::listed;
 use ironfield_core_host::{Call, Overview, Refusal};
 use ironfield_protocol::api::Cluster;
 use ironfield_protocol::format::Since;
@@ -140,7 +141,7 @@ impl Rpc for ReadVersion {
             ReadVersion::Untraced => return untraced_version(node).await,
             _ => {}
         }
-        let evidence = Evidence::gather(node).await;
+        let evidence = gather(node).await;
         let version = |(_, core): (_, &Overview)| match self {
             ReadVersion::Host(id) => core.versions.iter().find(|it| it.0 == id).map(|it| it.1),
             ReadVersion::Group(id) => core.groups.iter().find(|it| it.id == id).map(|it| it.term),
@@ -155,7 +156,7 @@ impl Rpc for ReadVersion {
 async fn untraced_version(node: &Node) -> Result<u64> {
     let deadline = Instant::now() + FAILOVER_TIMEOUT;
     while Instant::now() < deadline {
-        if let Some(version) = Evidence::gather(node).await.untraced() {
+        if let Some(version) = gather(node).await.untraced() {
             return Ok(version);
         }
         tokio::time::sleep(LOOK_AGAIN_AFTER).await;
@@ -186,7 +187,7 @@ fn ensure_host(node: &Node, id: NodeId) -> Result<()> {
 pub async fn ensure_stopped(node: &Node, id: NodeId) -> Result<()> {
     let deadline = Instant::now() + SILENCE_NOTICED_WITHIN;
     loop {
-        let evidence = Evidence::gather(node).await;
+        let evidence = gather(node).await;
         let hearers = evidence.hosts_that_hear(id);
         let since = match evidence.report_of(id) {
             Some(_) => String::new(),

@@ -12,14 +12,17 @@ mod http;
 mod matches;
 mod rpc;
 
-pub use cell::health::{Problem, ProblemName};
 pub use cell::telemetry;
 pub use client::{Client, ClientError};
 pub use error::Error;
 pub use http::{AUDIT_TARGET, AuditWriter, console, forbidden};
+pub use ironfield_core_control::health::problem::{Problem, ProblemName};
 pub use rpc::resolver::Resolver;
 
 use error::Result;
+use ironfield_core_control::admission::effort::EffortMeter;
+use ironfield_core_control::admission::headroom::Ratchet;
+use ironfield_core_control::admission::reservations::Reservations;
 use ironfield_protocol::api::NodeVersion;
 use ironfield_protocol::{CellId, NodeInfo};
 use ironfield_server_archive::{Archive, Pacer};
@@ -91,9 +94,9 @@ pub struct Node {
     /// The cells that this cell's key group has found missing from callers' lists.
     missed_cells: Mutex<BTreeSet<CellId>>,
     admits_all: bool,
-    reservations: Mutex<cell::admission::Reservations>,
-    effort: Mutex<cell::admission::EffortMeter>,
-    ratchet: Mutex<cell::admission::Ratchet>,
+    reservations: Mutex<Reservations>,
+    effort: Mutex<EffortMeter>,
+    ratchet: Mutex<Ratchet>,
     limits: http::Limits,
     audit: http::Audit,
 }

@@ -5,7 +5,6 @@ pub mod announcements;
 pub mod archive;
 pub mod create;
 pub mod divergences;
-pub mod edge_list;
 pub mod officials;
 pub mod origin;
 pub mod overflow;

@@ -22,34 +22,30 @@
 
 mod admission;
 mod cache;
-mod cells;
-mod entry;
 mod etcd;
 pub mod gossip;
-mod listing;
 mod liveness;
-mod load;
 pub mod machines;
 mod other_cells;
 mod registry;
 mod signed;
 mod tenure;
 mod versions;
-mod view;
-pub mod zones;
 
-pub use admission::Rejection;
-pub use cells::{Bequest, CellRecord, Stage};
-pub use entry::{Entry, RunId};
 pub use etcd::Etcd;
-pub use listing::Unlisted;
-pub use liveness::{Liveness, Member, Status};
-pub use load::{Effort, GroupLoad, Load, NodeLimits, NodeLoad};
+pub use ironfield_core_membership::cell_record::{Bequest, CellRecord, Stage};
+pub use ironfield_core_membership::entry::{Entry, RunId};
+pub use ironfield_core_membership::listing::Unlisted;
+pub use ironfield_core_membership::load::{Effort, GroupLoad, Load, NodeLimits, NodeLoad};
+pub use ironfield_core_membership::member::{KeysSummary, Member, Status};
+pub use ironfield_core_membership::ousted::Ousted;
+pub use ironfield_core_membership::rejection::Rejection;
+pub use ironfield_core_membership::view::View;
+pub use ironfield_core_membership::zones;
+pub use liveness::Liveness;
 pub use registry::{Draft, Registry};
 pub use signed::Secrets;
-pub use tenure::Ousted;
 pub use versions::Versions;
-pub use view::View;
 
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{ClusterId, FoundingId, NodeId, NodeInfo};
@@ -90,7 +86,7 @@ impl Membership {
         has_registry: bool,
     ) -> Membership {
         let run = RunId(getrandom::u64().expect("the system gives random numbers"));
-        let (info, version) = (me.clone(), entry::NEWCOMER);
+        let (info, version) = (me.clone(), ironfield_core_membership::entry::NEWCOMER);
         let entry =
             Entry { info, cluster, founding, run, version, has_registry, ..Entry::default() };
         Membership(Arc::new(Shared {
@@ -117,7 +113,10 @@ impl Membership {
 
     /// Changes the view. `change` returns whether it changed anything that readers should hear of.
     pub fn update(&self, change: impl FnOnce(&mut View) -> bool) {
-        let change = |view: &mut View| change(view) | view.note_if_alone();
+        let change = |view: &mut View| {
+            view.unix_s = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            change(view) | view.note_if_alone()
+        };
         if self.0.view.send_if_modified(|view| change(Arc::make_mut(view))) {
             self.0.generation.fetch_add(1, Ordering::Release);
         }

@@ -3,9 +3,8 @@
 //! This only guides which node to try first and where to send clients. Nothing that is saved
 //! depends on it, so being out of date costs time and no more.
 
-use crate::{Load, lock};
+use crate::{Load, Status, lock};
 use ironfield_protocol::{NodeId, NodeInfo};
-use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -23,22 +22,6 @@ const PATH_WARM_FOR: Duration = Duration::from_secs(15);
 /// A running host that has not called for this long cannot reach this node's API.
 /// It is longer than the interval between gossip messages.
 const CALLS_WITHIN: Duration = Duration::from_secs(8);
-
-/// What a node says about itself in each gossip message.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Status {
-    /// Whether it takes clients: it answers, it reaches its cell's hosts, and it is not draining.
-    pub serving: bool,
-    /// Clients are shared out between a cell's edges in proportion to this.
-    pub edge_threads: usize,
-}
-
-/// A host or a gateway, with its latest status.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Member {
-    pub info: NodeInfo,
-    pub status: Status,
-}
 
 /// The outcomes of this node's latest calls to other nodes.
 #[derive(Default)]

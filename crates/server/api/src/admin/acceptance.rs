@@ -1,7 +1,7 @@
 //! `admin accept-archive`: an operator's order to go on with the archive as the hosts find it now.
 
 use crate::admin::nothing_changed;
-use crate::cell::health::Evidence;
+use crate::cell::health::gather;
 use crate::matches::archive::failed;
 use crate::rpc::Rpc;
 use crate::{Node, Result};
@@ -34,7 +34,7 @@ impl Rpc for ReadLoss {
         let pending = node.host()?.archive.pending_move(node, &ids).await;
         let (as_of, is_awaited) = pending.map_err(nothing_changed)?;
         // A new mark also tells the hosts to go on though their records are overdue.
-        let evidence = Evidence::gather(node).await;
+        let evidence = gather(node).await;
         let is_overdue =
             evidence.cores().any(|(_, it)| it.record_wait == Some(RecordWait::Overdue));
         if is_awaited || is_overdue {

@@ -3,23 +3,22 @@
 //! The command only puts the request in the cell's register. The hosts that stay take each further step
 //! when it is safe, so nothing depends on the caller, or on any one host, staying alive.
 
-use crate::admin::drain::{self, Drain};
-use crate::admin::removal::{Inquiry, forget};
+use crate::admin::drain::Drain;
+use crate::admin::removal::{forget, inquire, record};
 use crate::admin::{ReadVersion, ensure_stopped, nothing_changed};
 use crate::rpc::Rpc;
 use crate::rpc::members::RunOf;
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
-use ironfield_core_host::{Call, Health};
-use ironfield_protocol::api::{Decommission, DecommissionState, NodeState};
+use ironfield_core_control::decommission::{NoProgress, is_due_to_act};
+use ironfield_core_control::removal::Inquiry;
+use ironfield_core_host::Call;
+use ironfield_protocol::api::{Decommission, DecommissionState};
 use ironfield_protocol::{CellId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 const STEP_EVERY: Duration = Duration::from_millis(500);
-
-/// Every host but the lowest only stands in for that one, and looks this seldom.
-const STAND_IN_EVERY: Duration = Duration::from_secs(15);
 
 impl Node {
     pub(crate) async fn decommission(&self, cell: CellId, host: NodeId) -> Result<Decommission> {
@@ -38,10 +37,7 @@ impl Node {
             }
             waited += STEP_EVERY;
             let Ok(own) = self.overview().await else { continue };
-            let mut staying =
-                own.hosts.iter().filter(|it| it.heard && it.health != Health::GivenUp);
-            let rank = staying.position(|it| it.id == self.info.id);
-            if rank.is_some_and(|rank| rank == 0 || waited >= STAND_IN_EVERY) {
+            if is_due_to_act(&own, self.info.id, waited) {
                 let leaving = own.departures.requested.iter().chain(&own.departures.removed);
                 let members = leaving.filter(|&&host| self.own_host(host).is_some());
                 let outcomes = join_all(members.map(|&host| advance(self, host))).await;
@@ -56,31 +52,21 @@ impl Node {
 
 async fn advance(node: &Node, id: NodeId) -> Result<()> {
     let run = RunOf(id).handle(node).await?;
-    let mut inquiry = Inquiry::hold(node, id).await;
+    let mut inquiry = inquire(node, id).await;
     // So it is, too, when a removed host has been started on its old disk, and has joined the list before it stopped.
     if !inquiry.case().is_surely_removed() {
-        let may_go = |it: &Inquiry| it.case().is_requested() && obstacle(it, id).is_none();
-        let needs_drain = inquiry
-            .evidence
-            .report_of(id)
-            .is_some_and(|it| it.status.state != NodeState::Draining || it.status.clients > 0);
-        if needs_drain && may_go(&inquiry) {
+        if inquiry.needs_drain() && inquiry.may_go() {
             node.call(&node.own_member(id)?, &Drain(run)).await?;
-            inquiry = Inquiry::hold(node, id).await;
+            inquiry = inquire(node, id).await;
         }
-        if !may_go(&inquiry) {
+        if !inquiry.may_go() {
             return Ok(());
         }
-        inquiry.record(node).await?;
+        record(node, &inquiry).await?;
     }
     // A host that runs stops when it hears of its removal.
     ensure_stopped(node, id).await?;
     forget(node, id, run).await
-}
-
-fn obstacle(inquiry: &Inquiry, id: NodeId) -> Option<String> {
-    let is_serving = inquiry.evidence.report_of(id).is_some_and(|it| !it.is_leaving);
-    inquiry.objection().or_else(|| drain::objection(&inquiry.evidence, id).filter(|_| is_serving))
 }
 
 /// Asks a cell to decommission a host, unless something has been decided about it since this version.
@@ -96,10 +82,10 @@ impl Rpc for Request {
 
     async fn handle(self, node: &Node) -> Result<Decommission> {
         let Request { host, as_of } = self;
-        let inquiry = Inquiry::hold(node, host).await;
-        let progress = progress(node, host, &inquiry)?;
+        let inquiry = inquire(node, host).await;
+        let progress = progress(node, &inquiry)?;
         // A removal that these hosts have recorded may be that of an earlier host with this id.
-        if has_a_removal(&inquiry, host) && !inquiry.case().is_surely_removed() {
+        if inquiry.has_a_removal() && !inquiry.case().is_surely_removed() {
             return Err(cannot_tell(host));
         }
         if progress.state != DecommissionState::InService {
@@ -125,31 +111,15 @@ impl Rpc for ReadProgress {
     type Response = Decommission;
 
     async fn handle(self, node: &Node) -> Result<Decommission> {
-        progress(node, self.0, &Inquiry::hold(node, self.0).await)
+        progress(node, &inquire(node, self.0).await)
     }
 }
 
-fn progress(node: &Node, id: NodeId, inquiry: &Inquiry) -> Result<Decommission> {
-    let (case, evidence) = (inquiry.case(), &inquiry.evidence);
-    let is_unknown_to_all = case.sees_every_newcomer() && evidence.hosts_that_hear(id).is_empty();
-    let (state, waits_for) = match node.own_member(id) {
-        Err(_) if case.is_recorded() => (DecommissionState::Removed, None),
-        Err(_) if !is_unknown_to_all || has_a_removal(inquiry, id) => return Err(cannot_tell(id)),
-        Err(_) if node.membership.view().removed().any(|it| it == id) => {
-            (DecommissionState::Removed, None)
-        }
-        Err(unknown) => return Err(unknown),
-        Ok(_) if has_a_removal(inquiry, id) => (DecommissionState::Leaving, None),
-        Ok(_) if evidence.cores().any(|(_, core)| core.departures.requested.contains(&id)) => {
-            (DecommissionState::Leaving, obstacle(inquiry, id))
-        }
-        Ok(_) => (DecommissionState::InService, None),
-    };
-    Ok(Decommission { state, waits_for })
-}
-
-fn has_a_removal(inquiry: &Inquiry, id: NodeId) -> bool {
-    inquiry.evidence.cores().any(|(_, core)| core.departures.removed.contains(&id))
+fn progress(node: &Node, inquiry: &Inquiry) -> Result<Decommission> {
+    inquiry.progress(&node.membership.view()).map_err(|why| match why {
+        NoProgress::CannotTell => cannot_tell(inquiry.id),
+        NoProgress::NoSuchNode => node.no_such_node(inquiry.id),
+    })
 }
 
 fn cannot_tell(id: NodeId) -> Error {

@@ -4,11 +4,12 @@
 //! that ask at once, at least one sees the other.
 
 use crate::admin::{in_doubt, nothing_changed};
-use crate::cell::health::{Evidence, places};
+use crate::cell::health::gather;
 use crate::rpc::Rpc;
 use crate::rpc::members::ListMembers;
-use crate::{Node, Result, matches::edge_list};
-use ironfield_protocol::api::{GroupStatus, NodeState};
+use crate::{Node, Result};
+use ironfield_core_control::drain::{groups_that_need, has_rival, objection};
+use ironfield_core_control::edge_list;
 use ironfield_protocol::{EdgeOrder, NodeId};
 use ironfield_server_membership::RunId;
 use serde::{Deserialize, Serialize};
@@ -23,46 +24,6 @@ const CLIENTS_GRACE: Duration = Duration::from_secs(10);
 const RIVAL_GIVES_WAY_WITHIN: Duration = Duration::from_secs(3);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
-/// How many groups of `host` might have no majority without it, and have not stopped for good. One that has none
-/// with it either counts too, since another of its hosts may be about to return. Hosts that are
-/// about to stop are not counted on, and nor is one that gave no report. Two of
-/// those that stay must have room on their disks, and hear each other on both ports.
-fn groups_that_need(evidence: &Evidence, host: NodeId) -> usize {
-    let is_leaving =
-        |id| evidence.reports.iter().any(|it| it.status.info.id == id && it.is_leaving);
-    let view = |of: NodeId, from: NodeId| {
-        let (_, core) = evidence.cores().find(|(host, _)| *host == from)?;
-        core.hosts.iter().find(|host| host.id == of)
-    };
-    let can_count_on = |of, from| {
-        view(of, from).is_some_and(|it| it.heard)
-            && !view(of, of).is_some_and(|it| it.out_of_room)
-            && !evidence.apis_cut_off_from(from).contains(&of)
-    };
-    let needs_it = |group: &&GroupStatus| {
-        let replicas = || group.replicas.iter().copied();
-        let is_current = |id: &NodeId| !group.behind.contains(id);
-        let staying = replicas().filter(is_current).filter(|&id| id != host && !is_leaving(id));
-        let staying = Vec::from_iter(staying);
-        let are_a_majority = |a, b| a < b && can_count_on(a, b) && can_count_on(b, a);
-        let keeps_one = staying.iter().any(|&a| staying.iter().any(|&b| are_a_majority(a, b)));
-        group.replicas.contains(&host) && group.stopped.is_none() && !keeps_one
-    };
-    evidence.groups().iter().filter(needs_it).count()
-}
-
-/// Says why the cell cannot do without node `id`, if it cannot.
-pub fn objection(evidence: &Evidence, id: NodeId) -> Option<String> {
-    if let groups @ 1.. = groups_that_need(evidence, id) {
-        return Some(format!(
-            "{groups} group(s) would lose their majority without host {id}; first mend or replace \
-             the hosts that `health` names"
-        ));
-    }
-    let seats = places::lacking_without(evidence, |node| node.id == id)?;
-    Some(format!("{seats} seat(s) would find no place without node {id}; first add another"))
-}
-
 /// Asks a host whether its cell can do without this node. Only a host is sure to reach every member.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct MayDrain(NodeId);
@@ -74,11 +35,9 @@ impl Rpc for MayDrain {
     async fn handle(self, node: &Node) -> Result<()> {
         let deadline = Instant::now() + RIVAL_GIVES_WAY_WITHIN;
         loop {
-            let evidence = Evidence::gather(node).await;
+            let evidence = gather(node).await;
             let Some(why) = objection(&evidence, self.0) else { return Ok(()) };
-            let mut later = evidence.reports.iter().filter(|it| it.status.info.id > self.0);
-            let has_rival = later.any(|it| it.is_leaving && it.status.state != NodeState::Draining);
-            if !has_rival || Instant::now() > deadline {
+            if !has_rival(&evidence, self.0) || Instant::now() > deadline {
                 return Err(nothing_changed(why));
             }
             tokio::time::sleep(LOOK_AGAIN_AFTER).await;
@@ -132,7 +91,7 @@ impl Node {
         if self.host.is_none() {
             return self.drain().await;
         }
-        let (evidence, drained) = tokio::join!(Evidence::gather(self), self.drain());
+        let (evidence, drained) = tokio::join!(gather(self), self.drain());
         if let groups @ 1.. = groups_that_need(&evidence, self.info.id) {
             tracing::warn!(
                 groups,

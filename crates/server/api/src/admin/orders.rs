@@ -1,9 +1,10 @@
 //! Gives an operator's order to the hosts' cores, by the rule of [`OrderCase`].
 
-use super::{LOOK_AGAIN_AFTER, SILENCE_NOTICED_WITHIN, in_doubt, nothing_changed};
-use crate::cell::health::Evidence;
+use crate::admin::{LOOK_AGAIN_AFTER, SILENCE_NOTICED_WITHIN, in_doubt, nothing_changed};
+use crate::cell::health::gather;
 use crate::rpc::leader::AtCore;
 use crate::{Error, Node, Result};
+use ironfield_core_control::health::evidence::Evidence;
 use ironfield_core_host::{Call, OrderAnswers, OrderCase, OrderFailure, Refusal};
 use ironfield_protocol::NodeId;
 use ironfield_server_membership::zones;
@@ -39,7 +40,7 @@ impl Node {
     async fn evidence_that_allows(&self, order: &Call) -> Result<Evidence> {
         let deadline = Instant::now() + SILENCE_NOTICED_WITHIN;
         loop {
-            let evidence = Evidence::gather(self).await;
+            let evidence = gather(self).await;
             match self.order_case(order, &evidence).check() {
                 Ok(()) => return Ok(evidence),
                 Err(OrderFailure::Unheard(_)) if Instant::now() < deadline => {}
@@ -75,7 +76,7 @@ impl Node {
         let deadline = Instant::now() + SILENCE_NOTICED_WITHIN;
         while !hosts.is_empty() {
             let is_last_look = Instant::now() > deadline;
-            let evidence = Evidence::gather(self).await;
+            let evidence = gather(self).await;
             hosts.retain(|&host| !evidence.hosts_that_hear(host).is_empty());
             if is_last_look || hosts.is_empty() {
                 break;

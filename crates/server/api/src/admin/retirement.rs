@@ -5,14 +5,15 @@
 //! heir. Silence proves nothing here, because a cell that is cut off is silent too.
 
 use crate::admin::nothing_changed;
-use crate::admin::removal::{UNARCHIVED_EVIDENCE, last_files};
-use crate::cell::health::Evidence;
+use crate::cell::health::gather;
+use crate::matches::archive;
 use crate::rpc::Rpc;
 use crate::rpc::envelope::Target;
 use crate::rpc::leader::{AtCore, unexpected};
 use crate::rpc::members::ListMembers;
-use crate::{Error, Node, Result, matches::archive};
+use crate::{Error, Node, Result};
 use futures_util::future::join_all;
+use ironfield_core_control::removal::{UNARCHIVED_EVIDENCE, last_files};
 use ironfield_core_host::{Call, Reply, Role};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, NodeInfo};
@@ -329,7 +330,7 @@ pub async fn retire(node: &Node, cell: CellId, accepts_loss: bool, as_of: u64) -
         Some(_) => draft_as_of(node, cell, as_of).await?,
         None => {
             // A mistyped number must not be used up.
-            let reports = Evidence::gather(node).await.reports;
+            let reports = gather(node).await.reports;
             if !reports.iter().any(|it| it.unrecorded_cells.contains(&cell)) {
                 return Err(Error::not_found(format_args!("no cell {cell} is known here")));
             }

@@ -1,6 +1,6 @@
 //! Carries the records of cells between nodes, where etcd's watches are not enough.
 
-use crate::cell::health::GetReport;
+use crate::cell::health::report::GetReport;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use futures_util::{StreamExt, stream};

@@ -3,7 +3,7 @@
 //! The rest of the log drops lines when it cannot keep up. An order is instead held back until its
 //! first line has been written, and is refused if that fails. A second line says how it ended.
 
-use super::key_shares::Slot;
+use crate::http::key_shares::Slot;
 use crate::{Error, Result};
 use axum::extract::Request;
 use axum::http::{Method, header};

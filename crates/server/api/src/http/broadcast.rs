@@ -1,7 +1,7 @@
 //! The route of broadcasts' files. It takes a ticket in its path, and no API key.
 
-use super::Shared;
-use super::connection::Caller;
+use crate::http::Shared;
+use crate::http::connection::Caller;
 use axum::Extension;
 use axum::http::{StatusCode, Uri, header};
 use axum::response::IntoResponse;

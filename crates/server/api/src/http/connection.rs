@@ -3,13 +3,13 @@
 //! A connection is *kept* if it is another node's, or has a slot in an API key's share. Any other
 //! lasts for only a few seconds or until a key's request is answered, and makes way for newer ones.
 
-use super::download::STALL_TIMEOUT;
-use super::extract::FILE_TIMEOUT;
-use super::key_shares::Slot;
-use super::pace::Pace;
-use super::streams::Streams;
-use super::unkept::Unkept;
 use crate::Node;
+use crate::http::download::STALL_TIMEOUT;
+use crate::http::extract::FILE_TIMEOUT;
+use crate::http::key_shares::Slot;
+use crate::http::pace::Pace;
+use crate::http::streams::Streams;
+use crate::http::unkept::Unkept;
 use axum::Router;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;

@@ -1,7 +1,7 @@
 //! The routes that show where a match's states diverged.
 
-use super::Shared;
-use super::extract::{Nothing, Query};
+use crate::http::Shared;
+use crate::http::extract::{Nothing, Query};
 use crate::matches::replays::ReplayFile;
 use crate::rpc::resource::Resource;
 use crate::{Error, Result};

@@ -1,6 +1,6 @@
 //! Sends a replay to a client a chunk at a time.
 
-use super::key_shares::Slot;
+use crate::http::key_shares::Slot;
 use crate::matches::replays::ReplayFile;
 use axum::body::Body;
 use axum::http::header;

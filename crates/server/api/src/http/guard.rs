@@ -1,11 +1,11 @@
 //! Authenticates requests, before a byte of their bodies is read.
 
-use super::Shared;
-use super::connection::Caller;
-use super::key_shares::{KeyShares, Slot};
-use super::pace::Pace;
-use super::readiness::Readiness;
-use super::unsent::Unsent;
+use crate::http::Shared;
+use crate::http::connection::Caller;
+use crate::http::key_shares::{KeyShares, Slot};
+use crate::http::pace::Pace;
+use crate::http::readiness::Readiness;
+use crate::http::unsent::Unsent;
 use crate::rpc::envelope::SERVED_KEY;
 use crate::rpc::resource::Resource;
 use crate::{Error, Result};

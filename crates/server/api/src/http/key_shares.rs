@@ -1,8 +1,8 @@
 //! What one API key may hold of a node at once. No key's use counts against another's, so a key
 //! that has leaked, or a dashboard that has gone wrong, cannot shut a matchmaker out.
 
-use super::pace::Pace;
-use super::unsent::Unsent;
+use crate::http::pace::Pace;
+use crate::http::unsent::Unsent;
 use crate::rpc::resource::Resource;
 use crate::{Error, Result};
 use ironfield_server_net::keys::KeyName;

@@ -26,12 +26,13 @@ pub use guard::Limits;
 pub use scopes::forbidden;
 
 use crate::admin::removal;
+use crate::cell::health;
 use crate::matches::archive::peers;
 use crate::matches::saves::rpcs as saves;
 use crate::matches::search::rpcs as search;
-use crate::rpc::transfer::{self, Transfer};
-use crate::rpc::{self, Rpc};
-use crate::{Error, Node, cell::health};
+use crate::rpc::transfer::Transfer;
+use crate::rpc::{Rpc, transfer};
+use crate::{Error, Node, rpc};
 use crate::{
     admin, admin::drain, cell::admission, cell::cluster, matches, matches::create,
     matches::officials, matches::replays, matches::results, rpc::leader, rpc::members,
@@ -148,9 +149,9 @@ fn rpcs() -> Vec<Route> {
         route::<crate::admin::retirement::ConfirmEmpty>(),
         route::<crate::admin::retirement::CouldInherit>(),
         route::<crate::matches::timeline::ReadTimeline>(),
-        route::<health::GetReport>(),
+        route::<health::report::GetReport>(),
         route::<health::CheckHealth>(),
-        route::<health::Summarize>(),
+        route::<health::cells::Summarize>(),
         route::<leader::AtCore>(),
         route::<leader::AtLeader>(),
         route::<matches::End>(),

@@ -1,21 +1,21 @@
 //! The routes under `/v1`. `docs/openapi.json` describes them, and a test holds the two together.
 
-use super::Shared;
-use super::connection::Caller;
-use super::divergences;
-use super::extract::{self, Id, IdempotencyKey, Json, JsonText, Nothing, Query, SeatOfMatch};
-use super::scopes::ScopedRoutes;
 use crate::admin::acceptance::ReadLoss;
 use crate::admin::decommission::ReadProgress;
 use crate::admin::{AdminCommand, ReadVersion};
 use crate::cell::cluster::Scrape;
-use crate::cell::health::{CheckHealth, GetReport};
+use crate::cell::health::CheckHealth;
+use crate::cell::health::report::GetReport;
+use crate::http::connection::Caller;
+use crate::http::extract::{Id, IdempotencyKey, Json, JsonText, Nothing, Query, SeatOfMatch};
+use crate::http::scopes::ScopedRoutes;
+use crate::http::{Shared, divergences, extract};
 use crate::matches::Inspect;
 use crate::matches::passes::BroadcastRequest;
 use crate::matches::recorded::{Recorded, blocking};
-use crate::matches::results::FeedQuery;
-use crate::matches::saves::ForkRequest;
-use crate::matches::search::SearchQuery;
+use crate::matches::results::request::FeedQuery;
+use crate::matches::saves::request::ForkRequest;
+use crate::matches::search::query::SearchQuery;
 use crate::matches::seed::Seed;
 use crate::rpc::Rpc;
 use crate::rpc::members::RunOf;

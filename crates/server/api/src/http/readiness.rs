@@ -2,7 +2,8 @@
 //! that closes turns. However many requests arrive, that thread is asked only ten times a second.
 
 use crate::Node;
-use crate::cell::health::{Evidence, GetReport};
+use crate::cell::health::gather;
+use crate::cell::health::report::GetReport;
 use crate::rpc::Rpc;
 use ironfield_protocol::api::NodeState;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -40,7 +41,7 @@ impl Node {
     /// groups counts it as current. Only their leaders can say that, and it may not yet know all its groups.
     pub(crate) async fn await_catching_up(&self) {
         let is_current = async || {
-            let evidence = Evidence::gather(self).await;
+            let evidence = gather(self).await;
             let is_untold =
                 |id| evidence.report_of(id).is_none() && !evidence.hosts_that_hear(id).is_empty();
             let mut hosts = evidence.cores().flat_map(|(_, core)| &core.hosts);

@@ -1,10 +1,10 @@
 //! Generates the schemas at the end of `docs/openapi.json` from the API's types. `BLESS=1` writes them. The routes
 //! before them are written by hand.
 
-use super::OPENAPI;
-use super::public::Key;
+use crate::http::OPENAPI;
+use crate::http::public::Key;
 use crate::matches::passes::BroadcastRequest;
-use crate::matches::saves::ForkRequest;
+use crate::matches::saves::request::ForkRequest;
 use crate::matches::search::SearchPage;
 use ironfield_protocol::api::*;
 use ironfield_protocol::timeline::TimelineReport;

@@ -1,7 +1,7 @@
 //! Lets a request through to its route if its key has the scope and a free slot, and audits it.
 
-use super::audit::Line;
-use super::connection::Caller;
+use crate::http::audit::Line;
+use crate::http::connection::Caller;
 use crate::rpc::resource::Resource;
 use crate::{Error, Node};
 use axum::extract::{Request, State};

@@ -8,9 +8,9 @@
 //! A caller can also stall one answer while its socket is well, by giving that stream no window. Such a
 //! stream is reset.
 
-use super::connection::Caller;
-use super::download::STALL_TIMEOUT;
 use crate::Node;
+use crate::http::connection::Caller;
+use crate::http::download::STALL_TIMEOUT;
 use crate::rpc::resource::Resource;
 use futures_util::FutureExt;
 use hyper::rt::Executor;

@@ -1,6 +1,6 @@
 //! Limits the memory of answers that their callers have yet to take.
 
-use super::streams;
+use crate::http::streams;
 use crate::{Error, Result};
 use axum::body::{Body, HttpBody};
 use axum::response::Response;

@@ -1,9 +1,10 @@
 //! Assigns a seat, or puts the backend's own input in a turn.
 
 use crate::matches::officials::{at_leader, ensure_reached, token_of};
+use crate::matches::passes;
 use crate::rpc::Rpc;
 use crate::rpc::leader::unexpected;
-use crate::{Error, Node, Result, matches::passes};
+use crate::{Error, Node, Result};
 use ironfield_core_host::{Announcement, Order, Reply, Vacancy};
 use ironfield_protocol::api::{
     AssignRequest, Assigned, InputRequest, InputSaved, MatchStatus, Phase,

@@ -3,15 +3,15 @@
 
 mod introductions;
 
-use crate::cell::admission::{Demand, RequestId};
-use crate::matches::Inspect;
 use crate::matches::recorded::{Piece, Recorded};
 use crate::matches::saves::rpcs::EnsureUpgraded;
 use crate::matches::seed::Seed;
+use crate::matches::{Inspect, passes};
 use crate::rpc::Rpc;
 use crate::rpc::leader::{AtCore, AtLeader, CoreResult, status_in, unexpected};
-use crate::{Error, Node, Result, matches::passes};
+use crate::{Error, Node, Result};
 use futures_util::future::join_all;
+use ironfield_core_control::admission::demand::{Demand, RequestId};
 use ironfield_core_host::{
     Call, CellState, Creation, KnownCell, LABEL_BYTES_MAX, NewMatch, Recipient, Refusal, Reply,
     Step,
@@ -298,7 +298,7 @@ impl Admission {
             return decision.clone();
         }
         let decision = if *node.membership.view().stage(cell) == Stage::Open {
-            node.admit(cell, self.demand, RequestId::random()).await
+            node.admit(cell, self.demand, RequestId(fastrand::u64(..))).await
         } else {
             Err(Error::overloaded(format_args!("cell {cell} is closed to new matches")))
         };

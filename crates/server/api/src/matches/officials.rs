@@ -5,10 +5,10 @@
 //! that takes a request first reads the match's status, and names that state in the order. It refuses
 //! an order that is too early by itself: once sent, a copy could arrive when it no longer is.
 
-use crate::matches::{End, Inspect, unless_cut_off};
+use crate::matches::{End, Inspect, passes, unless_cut_off};
 use crate::rpc::Rpc;
 use crate::rpc::leader::{AtLeader, status_in};
-use crate::{Error, Node, Result, matches::passes};
+use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Order, OrderError, Refusal, Reply};
 use ironfield_protocol::api::{
     EndPauseRequest, MatchStatus, PauseRequest, Phase, ReissueRequest, Reissued, RemoveRequest,

@@ -7,9 +7,9 @@
 mod tests;
 
 use crate::Result;
-use crate::matches::edge_list::edges;
 use crate::rpc::rendezvous;
 use futures_util::future::join_all;
+use ironfield_core_control::edge_list::edges;
 use ironfield_protocol::{CellId, EdgeAddress, EdgeOrder, MatchId, keep_neighbours_apart};
 use ironfield_server_membership::Member;
 use std::collections::BTreeMap;

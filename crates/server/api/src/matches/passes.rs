@@ -1,11 +1,11 @@
 //! Issues passes. A pass is a signed ticket, and the list of edges at which to present it.
 
-use crate::cell::admission::{RequestId, Watched};
-use crate::matches::edge_list::edges;
 use crate::matches::overflow::{Sharing, cells_to_ask};
 use crate::matches::{Inspect, unless_cut_off};
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
+use ironfield_core_control::admission::demand::{RequestId, Watched};
+use ironfield_core_control::edge_list::edges;
 use ironfield_core_host::OrderError;
 use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes, Phase};
 use ironfield_protocol::api::{
@@ -207,7 +207,7 @@ impl Node {
         let cached = |cell| self.membership.view().members_of_other_cell(cell);
         let others: Vec<_> = others.into_iter().filter_map(cached).collect();
         let mut sharing = Sharing::new(id, &members, &others, audience);
-        let (request, asked) = (RequestId::random(), Mutex::new(BTreeSet::new()));
+        let (request, asked) = (RequestId(fastrand::u64(..)), Mutex::new(BTreeSet::new()));
         let packets_per_s = spectator_packets_per_s(status.spec.seats, status.spec.turn_hz);
         let watched = Watched { id, packets_per_s, lifetime_s: lifetime.as_secs() as u32 };
         let admit = async |cell, count| {

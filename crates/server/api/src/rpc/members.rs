@@ -34,8 +34,11 @@ impl Node {
 
     pub(crate) fn own_member(&self, id: NodeId) -> Result<NodeInfo> {
         let member = self.own_members().into_iter().find(|member| member.id == id);
-        let unknown = || Error::not_found(format_args!("cell {} has no node {id}", self.info.cell));
-        member.ok_or_else(unknown)
+        member.ok_or_else(|| self.no_such_node(id))
+    }
+
+    pub(crate) fn no_such_node(&self, id: NodeId) -> Error {
+        Error::not_found(format_args!("cell {} has no node {id}", self.info.cell))
     }
 
     /// Fails until this node has a list of cells. Without one it could look for an idempotency key

@@ -1,18 +1,10 @@
 //! What a node can say of its keys without giving any away, so that nodes can be compared.
 
 use super::{Loaded, Scope};
-use serde::{Deserialize, Serialize};
+pub use ironfield_server_membership::KeysSummary;
 use std::collections::BTreeMap;
 
 const CONTEXT: &str = "Ironfield 2027-01 digest of one kind of key";
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct KeysSummary {
-    /// For each kind of key, a digest of those that are accepted and of which one is in use.
-    pub digests: BTreeMap<String, String>,
-    /// Why the directory, which has changed since, cannot be read.
-    pub failure: Option<String>,
-}
 
 impl Loaded {
     pub(super) fn digests(&self) -> BTreeMap<String, String> {

@@ -1,10 +1,11 @@
 //! The health and room of every cell, in one answer.
 
-use super::{Evidence, Problem, ProblemName, texts_and_names};
+use crate::cell::health::gather;
 use crate::rpc::Rpc;
 use crate::rpc::resource::Resource;
 use crate::{Node, Result};
 use futures_util::future::{join_all, try_join};
+use ironfield_core_control::health::problem::{Problem, ProblemName, texts_and_names};
 use ironfield_protocol::CellId;
 use ironfield_protocol::api::{CellSummary, Cells};
 use ironfield_server_membership::Stage;
@@ -61,7 +62,7 @@ impl Rpc for Summarize {
 
     async fn handle(self, node: &Node) -> Result<CellSummary> {
         let _slot = node.limits.take(Resource::Survey).await?;
-        let (evidence, view) = (Evidence::gather(node).await, node.membership.view());
+        let (evidence, view) = (gather(node).await, node.membership.view());
         // The cell's own `health` leaves this out, or it would fail half-way through a change of region.
         let misplaced =
             evidence.reports.iter().filter_map(|report| {

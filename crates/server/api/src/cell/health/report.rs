@@ -1,59 +1,12 @@
-//! What one node says of itself when it is asked.
+//! Makes this node's report.
 
-use super::archiving::Archiving;
+use crate::cell::telemetry;
 use crate::rpc::Rpc;
-use crate::{Node, Result, cell::telemetry};
-use ironfield_core_host::{Call, Overview, Reply};
+use crate::{Node, Result};
+use ironfield_core_control::health::report::{Archiving, NodeReport};
+use ironfield_core_host::{Call, Reply};
 use ironfield_protocol::api::{NodeState, NodeStatus};
-use ironfield_protocol::format::OptionalSince;
-use ironfield_protocol::{CellId, NodeId, NodeInfo};
-use ironfield_server_membership::Load;
-use ironfield_server_net::keys::KeysSummary;
 use serde::{Deserialize, Serialize};
-
-/// One node's report. The default value of every field must mean "not shown to be sound".
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct NodeReport {
-    pub status: NodeStatus,
-    /// `None` for a gateway, and for a host whose core did not answer.
-    pub core: Option<Overview>,
-    /// Whether the host has verified every segment on its disk since it started.
-    pub segments_verified: bool,
-    /// Why `status.repairing_archive` is set, as the end of a sentence about the host.
-    pub archive_problem: Option<String>,
-    /// The claims on this cell's ids, or on its number, that the node is rejecting.
-    pub clashes: Vec<String>,
-    /// Whether the node has a public certificate that has expired. A node that does not answer
-    /// leaves this unset, and is a problem already.
-    pub has_expired_certificate: bool,
-    /// Whether the node is draining, or is asking whether it may.
-    pub is_leaving: bool,
-    /// What the node carries, and what it can.
-    pub load: Load,
-    /// This is empty for a node that does not answer.
-    pub keys: KeysSummary,
-    /// The time by the node's own clock, if it answered.
-    pub unix_s: Option<i64>,
-    /// Why etcd does not list the cell, if this is a host of a founded cell, or one that etcd fails.
-    pub unlisted: Option<String>,
-    /// The node's own setting.
-    pub region: Option<String>,
-    /// The cells that the key group has heard of, and of which this host has no record.
-    pub unrecorded_cells: Vec<CellId>,
-    /// The hosts whose API did not answer this node's latest call.
-    pub unanswering_apis: Vec<NodeId>,
-    /// Whether its data directory is known to have evidence of a divergence, which the archive may lack.
-    pub has_unarchived_evidence: bool,
-    #[serde(default, with = "OptionalSince::<4>")]
-    pub archiving: Archiving,
-}
-
-impl NodeReport {
-    /// Stands in for a node that did not answer.
-    pub fn unanswered(info: NodeInfo) -> NodeReport {
-        NodeReport { status: NodeStatus { info, ..NodeStatus::default() }, ..NodeReport::default() }
-    }
-}
 
 /// Asks a node for its report.
 #[derive(Clone, Serialize, Deserialize)]
@@ -130,12 +83,25 @@ impl Rpc for GetReport {
             is_leaving: node.is_leaving(),
             load: node.own_load(),
             archive_problem,
-            archiving: Archiving::of(node),
+            archiving: archiving(node),
             has_unarchived_evidence: has_evidence == Some(true),
             unix_s: Some(now),
             keys: node.keys.summary(),
             clashes: node.membership.clashes(),
             has_expired_certificate: node.keys.public_expiry_unix_s().is_some_and(|at| at < now),
         })
+    }
+}
+
+fn archiving(node: &Node) -> Archiving {
+    let Some(host) = &node.host else { return Archiving::default() };
+    let stats = host.core.stats();
+    Archiving {
+        outage: host.archive.outage(),
+        results_waiting: stats.rooms_unarchived,
+        oldest_result_wait_s: stats.oldest_result_wait_seconds,
+        oldest_write_wait_s: stats.oldest_upload_wait_seconds,
+        is_cell_full: !node.admits_all
+            && node.cell_load().is_some_and(|it| it.matches_free == Some(0)),
     }
 }

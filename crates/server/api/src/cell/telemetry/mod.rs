@@ -4,14 +4,14 @@ mod descriptions;
 mod starvation;
 
 use crate::Node;
-use crate::cell::admission::Demand;
-use crate::cell::health::GetReport;
+use crate::cell::health::report::GetReport;
 use crate::rpc::Rpc;
 use descriptions::{
     COMMIT_SECONDS, CPU_SECONDS, DISK_STALLED_SECONDS, Description, FROZEN_SECONDS, MATCHES_LIVE,
     MATCHES_STANDING, STOLEN_SECONDS, THREAD_RUNNING_SECONDS, THREAD_WAITING_SECONDS,
     TIME_LOST_SECONDS,
 };
+use ironfield_core_control::admission::demand::Demand;
 use ironfield_core_host::GroupView;
 use ironfield_protocol::api::NodeState;
 use metrics::gauge;

@@ -1,6 +1,6 @@
 //! Takes ended matches, snapshots and divergences from this host's core to the archive.
 
-use super::failed;
+use crate::matches::archive::failed;
 use crate::rpc::leader::unexpected;
 use crate::{Host, Node, Result};
 use anyhow::Context;

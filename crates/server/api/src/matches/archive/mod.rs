@@ -4,11 +4,11 @@ mod ingest;
 pub mod peers;
 
 use crate::matches::Inspect;
-
 use crate::matches::search::rpcs::ArchivedStatus;
 use crate::rpc::FAILOVER_TIMEOUT;
 use crate::rpc::leader::AtLeader;
 use crate::{Error, Node, Result};
+
 use ironfield_core_host::{Call, Refusal, SaveCall};
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::{MatchStatus, ProblemCode};

@@ -1,6 +1,6 @@
 //! The calls that one host's archive makes on another's.
 
-use super::failed;
+use crate::matches::archive::failed;
 use crate::rpc::Rpc;
 use crate::rpc::roll_call::KnownHosts;
 use crate::rpc::transfer::Transfer;

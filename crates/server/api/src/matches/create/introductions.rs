@@ -1,8 +1,8 @@
 //! Has this cell clear the others before any create needs that. No create then waits for a search of
 //! them all, and a cell that dies later holds up no key of this one's.
 
-use super::Deliver;
 use crate::Node;
+use crate::matches::create::Deliver;
 use futures_util::{StreamExt, stream};
 use ironfield_core_host::{Call, KeyRequest, OtherKeys, Recipient, Reply};
 use ironfield_protocol::CellId;

@@ -1,7 +1,7 @@
 //! Reads results from a cursor, and never moves the cursor past a batch that it could not read.
 
-use super::cursor::Cursor;
 use crate::matches::archive::failed;
+use crate::matches::results::cursor::Cursor;
 use crate::rpc::Rpc;
 use crate::rpc::resource::Resource;
 use crate::{Error, Node, Result};

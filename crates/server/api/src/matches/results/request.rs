@@ -1,6 +1,6 @@
 //! Answers a reader at whichever node it has asked: waits for news, and narrows the page to its search.
 
-use super::ReadResults;
+use crate::matches::results::read::ReadResults;
 use crate::rpc::resource::Resource;
 use crate::{Error, Node, Result};
 use bytes::Bytes;

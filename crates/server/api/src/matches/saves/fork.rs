@@ -3,13 +3,14 @@
 //! A fork is created and loaded as a match from a replay is. Each step may be repeated, and nobody can join before
 //! the last. The first try that creates the match settles how many turns it has.
 
-use super::ForkRequest;
-use super::rpcs::{AddFork, AssembleSoFar, GetSnapshot, PutSnapshot};
-use crate::matches::Inspect;
 use crate::matches::create::{Loading, Making, new_match};
 use crate::matches::recorded::{Recorded, blocking};
 use crate::matches::replays::Download;
-use crate::{Error, Node, Result, matches::passes, rpc::leader};
+use crate::matches::saves::request::ForkRequest;
+use crate::matches::saves::rpcs::{AddFork, AssembleSoFar, GetSnapshot, PutSnapshot};
+use crate::matches::{Inspect, passes};
+use crate::rpc::leader;
+use crate::{Error, Node, Result};
 use ironfield_core_host::{NewMatch, Refusal, SaveCall, heritable};
 use ironfield_core_room::{Heritage, players_at};
 use ironfield_protocol::api::{

@@ -1,0 +1,91 @@
+//! Measures how much of its processor time a node spends on live matches.
+//!
+//! Work that an edge would shed under load, such as spectators and handshakes, is left out. So
+//! neither a crowd nor an attacker can make a cell refuse matches by keeping it busy.
+
+use ironfield_core_host::GroupSize;
+use ironfield_core_membership::load::{Effort, GroupLoad};
+use ironfield_protocol::GroupId;
+use ironfield_protocol::Time;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+const SAMPLE_EVERY: Duration = Duration::from_secs(1);
+
+/// A node reports the least of this many samples, so a short peak, such as a failover, refuses
+/// nothing.
+const SAMPLES_KEPT: usize = 5;
+
+/// The processor time that a node's threads have spent on live matches since it started.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    pub at: Time,
+    pub edge: Duration,
+    pub host: Duration,
+    /// The present values of [`Effort::link`] and [`Effort::players`].
+    pub link: u64,
+    pub players: u64,
+}
+
+/// Turns readings into rates.
+#[derive(Default)]
+pub struct EffortMeter {
+    last: Option<Reading>,
+    samples: VecDeque<Effort>,
+    /// How many turns a second each group was sending, at the ends of as many samples.
+    sent: VecDeque<(Time, BTreeMap<GroupId, u32>)>,
+}
+
+impl EffortMeter {
+    /// Says of each group what it holds, and how much of that the effort accounts for.
+    pub fn measure_groups(
+        &mut self,
+        now: Time,
+        groups: &[GroupSize],
+    ) -> BTreeMap<GroupId, GroupLoad> {
+        if self.sent.back().is_none_or(|&(at, _)| now - at >= SAMPLE_EVERY) {
+            if self.sent.len() > SAMPLES_KEPT {
+                self.sent.pop_front();
+            }
+            self.sent
+                .push_back((now, groups.iter().map(|it| (it.id, it.seat_turns_sent)).collect()));
+        }
+        let load = |&GroupSize { id, rooms, seats, seat_turns, seat_turns_sent }| {
+            let earlier = self.sent.iter().map(|(_, sent)| sent.get(&id).copied().unwrap_or(0));
+            let is_measured = self.sent.len() > SAMPLES_KEPT;
+            let seat_turns_measured =
+                earlier.fold(seat_turns_sent, u32::min) * u32::from(is_measured);
+            (id, GroupLoad { rooms, seats, seat_turns, seat_turns_measured })
+        };
+        groups.iter().map(load).collect()
+    }
+
+    /// Takes a reading, and returns the effort that the node has kept up for the last few seconds.
+    pub fn measure(&mut self, reading: Reading) -> Effort {
+        let last = *self.last.get_or_insert(reading);
+        let elapsed = reading.at - last.at;
+        if elapsed >= SAMPLE_EVERY {
+            let millicores = |now: Duration, before: Duration| {
+                (1000 * now.saturating_sub(before).as_micros() / elapsed.as_micros()) as u64
+            };
+            let (edge, host) =
+                (millicores(reading.edge, last.edge), millicores(reading.host, last.host));
+            if self.samples.len() == SAMPLES_KEPT {
+                self.samples.pop_front();
+            }
+            let Reading { link, players, .. } = reading;
+            self.samples.push_back(Effort { edge, host, link, players });
+            self.last = Some(reading);
+        }
+        let samples = Some(&self.samples).filter(|samples| samples.len() == SAMPLES_KEPT);
+        let least = |part: fn(&Effort) -> u64| {
+            samples.and_then(|all| all.iter().map(part).min()).unwrap_or(0)
+        };
+        Effort {
+            edge: least(|it| it.edge),
+            host: least(|it| it.host),
+            link: least(|it| it.link),
+            players: least(|it| it.players),
+        }
+    }
+}

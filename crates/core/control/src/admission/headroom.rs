@@ -1,0 +1,155 @@
+//! Works out how many seats a cell has the processor time and the packets for, from what its present ones cost.
+
+use crate::admission::costs::Costs;
+use crate::admission::supply::Supply;
+use ironfield_core_membership::load::{Load, NodeLoad};
+use ironfield_protocol::Time;
+use std::time::Duration;
+
+/// Matches stop when this share of a resource would be in use with one machine or zone gone.
+const STOP_AT_PERCENT: u64 = 80;
+
+/// Below this share, fixed costs hide what one more seat would cost, so no limit is drawn from them.
+const MEASURABLE_FROM_PERCENT: u64 = 25;
+
+/// A thousandth of a core is this much processor time in each second.
+const NS_PER_MILLICORE: u64 = 1_000_000;
+
+/// How long after a node's return the clients and groups have moved back to it.
+const SETTLES_WITHIN: Duration = Duration::from_secs(30);
+
+/// One thing that a cell can run short of, whose use grows with its seats.
+struct Resource {
+    name: &'static str,
+    used: u64,
+    /// How much there is with one machine or zone gone, besides what that machine's clients need to reconnect.
+    usable: Option<u64>,
+    /// The seats that account for `used`.
+    seats: u64,
+    /// What a turn of a seat that has not been measured is charged.
+    charge: fn(Costs) -> u64,
+}
+
+/// How near a cell is to the first resource that it would run short of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Headroom {
+    /// The share of that resource which would be in use with one machine or zone gone.
+    pub used_percent: u64,
+    /// The seats at which matches stop, and what stops them.
+    pub seats_max: Option<(u64, &'static str)>,
+}
+
+impl Headroom {
+    /// `seats` is the number of seats in the cell's live matches.
+    pub fn of(nodes: &[NodeLoad], seats: u64) -> Headroom {
+        let resources = Resource::all(nodes, seats);
+        Headroom {
+            used_percent: resources.iter().filter_map(Resource::used_percent).max().unwrap_or(0),
+            seats_max: resources.iter().filter_map(|it| Some((it.seats_max()?, it.name))).min(),
+        }
+    }
+}
+
+/// The turns a second, summed over all seats, at which matches stop for the present, and what stops them.
+/// A match costs nothing that can be measured until its players have played for some seconds. So turns
+/// beyond those that are `measured` are charged their transports' cost, or what those cost the edges if that is more.
+pub fn seat_turns_max(nodes: &[NodeLoad], measured: u64) -> Option<(u64, &'static str)> {
+    let resources = Resource::all(nodes, 0);
+    let [edges, ..] = &resources;
+    let is_measurable = edges.used_percent() >= Some(MEASURABLE_FROM_PERCENT);
+    let edge = (NS_PER_MILLICORE * edges.used).checked_div(measured).filter(|_| is_measurable);
+    let assumed = Costs::of(nodes);
+    let costs = Costs { edge: edge.unwrap_or(0).max(assumed.edge), ..assumed };
+    let limit = |it: &Resource| {
+        let spare = (it.usable? * STOP_AT_PERCENT / 100).saturating_sub(it.used);
+        Some((measured + (NS_PER_MILLICORE * spare).checked_div((it.charge)(costs))?, it.name))
+    };
+    resources.iter().filter_map(limit).min()
+}
+
+fn sum(nodes: &[NodeLoad], count: fn(&Load) -> u64) -> u64 {
+    nodes.iter().filter_map(|node| node.load.as_deref()).map(count).sum()
+}
+
+impl Resource {
+    fn all(nodes: &[NodeLoad], seats: u64) -> [Resource; 4] {
+        let (edge, host) = (sum(nodes, |it| it.effort.edge), sum(nodes, |it| it.effort.host));
+        let (players, players_now) =
+            (sum(nodes, |it| it.effort.players), sum(nodes, |it| it.players));
+        // The effort is some seconds old, and the seats have since grown as the players have.
+        let seats = if players < players_now { seats * players / players_now } else { seats };
+
+        // A client costs about as much to take in as to serve for the 2 s of a failover, so a dead
+        // machine's clients count twice. An edge thread may be full meanwhile. A machine's cores may
+        // not, since they also run the log, the API and whatever the measurements leave out.
+        let threads = Supply::of(nodes, |limits| 1000 * limits.edge_threads);
+        let of_threads = threads
+            .usable()
+            .map(|usable| usable.min(threads.less_reconnects(usable * 100 / STOP_AT_PERCENT)));
+        let cores = Supply::shared(nodes, |limits| 1000 * limits.cores);
+        [
+            Resource {
+                name: "edge threads",
+                used: edge,
+                usable: of_threads,
+                seats: players,
+                charge: |costs| costs.edge,
+            },
+            Resource {
+                name: "network",
+                used: sum(nodes, |it| it.effort.link),
+                usable: Supply::of(nodes, |limits| 1000 * limits.edge_threads.min(1)).usable(),
+                seats: players,
+                charge: |_| 0,
+            },
+            Resource {
+                name: "replica threads",
+                used: host,
+                usable: Supply::of(nodes, |limits| 1000 * limits.rooms.min(1)).usable(),
+                seats,
+                charge: |costs| costs.host,
+            },
+            Resource {
+                name: "processors",
+                used: edge + host,
+                usable: cores.usable().map(|usable| threads.less_reconnects(usable)),
+                seats,
+                charge: |costs| costs.edge + costs.host,
+            },
+        ]
+    }
+
+    fn used_percent(&self) -> Option<u64> {
+        (100 * self.used).checked_div(self.usable?)
+    }
+
+    fn seats_max(&self) -> Option<u64> {
+        let used = self.used_percent().filter(|&used| used >= MEASURABLE_FROM_PERCENT)?;
+        // Effort that is spent on no seat says nothing about seats.
+        (self.seats > 0).then(|| self.seats * STOP_AT_PERCENT / used)
+    }
+}
+
+/// Keeps the limit from rising during a fault. Threads that are full put several turns in each
+/// packet, so seats look cheapest just when the cell has nothing to spare.
+#[derive(Default)]
+pub struct Ratchet {
+    /// The limit as it last was while the cell was whole.
+    when_whole: Option<(u64, &'static str)>,
+    last_fault: Option<Time>,
+}
+
+impl Ratchet {
+    pub fn apply(&mut self, now: Time, nodes: &[NodeLoad], headroom: &mut Headroom) {
+        if nodes.iter().any(|node| !node.serving) {
+            self.last_fault = Some(now);
+        }
+        if self.last_fault.is_some_and(|at| now - at < SETTLES_WITHIN) {
+            // A cell that is too idle for any limit has no full threads, and a fault can last for days.
+            let held = |limit| self.when_whole.map_or(limit, |before| before.min(limit));
+            headroom.seats_max = headroom.seats_max.map(held);
+        } else {
+            self.when_whole = headroom.seats_max;
+        }
+    }
+}

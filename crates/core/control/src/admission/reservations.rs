@@ -1,0 +1,93 @@
+//! Remembers what has been admitted, until it shows in the loads that the nodes report.
+//!
+//! A reservation is not tied to a particular match, because no node reports those. Instead,
+//! each rise in the reported load fulfils the oldest reservations. When leavers hide the arrivals,
+//! a reservation lasts until it expires, so the count errs on the high side.
+
+use crate::admission::capacity::Capacity;
+use crate::admission::demand::{Amount, Demand, RequestId, Watched};
+use crate::admission::spectators::UnusedPasses;
+use ironfield_protocol::Time;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// A new match shows in the hosts' gossip within about two seconds, unless its creation failed.
+pub const MATCH_SHOWS_WITHIN: Duration = Duration::from_secs(5);
+
+/// The reservations that one host has granted.
+#[derive(Default)]
+pub struct Reservations {
+    seats: Pending,
+    seat_turns: Pending,
+    pub passes: UnusedPasses,
+    rooms: Pending,
+}
+
+impl Reservations {
+    /// Sets room aside for `demand`, or says why there is none.
+    pub fn reserve(
+        &mut self,
+        now: Time,
+        capacity: &Capacity,
+        demand: Demand,
+        watched: Option<Watched>,
+        request: RequestId,
+    ) -> Result<(), String> {
+        let promised = self.promised(now, capacity);
+        let Amount { seats, seat_turns, spectators, rooms, .. } = demand.amount();
+        capacity.check(promised, demand)?;
+        watched.map_or(Ok(()), |it| capacity.check_time(promised, spectators, it))?;
+        self.seats.add(seats, now + MATCH_SHOWS_WITHIN);
+        self.seat_turns.add(seat_turns, now + MATCH_SHOWS_WITHIN);
+        self.rooms.add(rooms, now + MATCH_SHOWS_WITHIN);
+        self.passes.add(now, spectators, watched, request);
+        Ok(())
+    }
+
+    /// The load that the nodes report, plus what has been admitted and is still to come.
+    pub fn promised(&mut self, now: Time, capacity: &Capacity) -> Amount {
+        let reported = capacity.used;
+        self.passes.settle(now, reported.spectators, &capacity.arrivals);
+        Amount {
+            seats: self.seats.promised(now, reported.seats),
+            seat_turns: self.seat_turns.promised(now, reported.seat_turns),
+            spectators: reported.spectators + self.passes.count(),
+            spectator_packets: reported.spectator_packets + self.passes.packets_per_s(),
+            rooms: self.rooms.promised(now, reported.rooms),
+        }
+    }
+}
+
+/// The reservations of one quantity.
+#[derive(Default)]
+struct Pending {
+    /// Each has an amount and the time at which it expires. The oldest is first.
+    queue: VecDeque<(u64, Time)>,
+    total: u64,
+    last_reported: u64,
+}
+
+impl Pending {
+    fn add(&mut self, amount: u64, expires: Time) {
+        if amount > 0 {
+            self.queue.push_back((amount, expires));
+            self.total += amount;
+        }
+    }
+
+    fn promised(&mut self, now: Time, reported: u64) -> u64 {
+        let mut arrived = reported.saturating_sub(self.last_reported);
+        self.last_reported = reported;
+        while let Some((amount, expires)) = self.queue.front_mut() {
+            let settled = if *expires <= now { *amount } else { arrived.min(*amount) };
+            arrived = arrived.saturating_sub(settled);
+            self.total -= settled;
+            *amount -= settled;
+            if *amount > 0 {
+                break;
+            }
+            self.queue.pop_front();
+        }
+        reported + self.total
+    }
+}
