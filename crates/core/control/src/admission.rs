@@ -11,6 +11,7 @@
 //! This is a safety margin, and nothing that is saved depends on it. So it fails open: if the
 //! coordinator does not answer, a host decides alone. `journal/admission.md` has the reasoning.
 
+pub mod blocks;
 pub mod capacity;
 mod costs;
 pub mod demand;

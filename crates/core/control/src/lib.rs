@@ -13,4 +13,5 @@ pub mod decommission;
 pub mod drain;
 pub mod edge_list;
 pub mod health;
+pub mod live_matches;
 pub mod removal;

@@ -1,6 +1,7 @@
 //! The control plane: the HTTP API for matchmakers and operators, and the RPCs between nodes.
 //!
-//! It all runs on one Tokio thread, at a lower priority than the threads that carry turns. Any node
+//! It runs on one Tokio thread, at a lower priority than the threads that carry turns. Passes and
+//! searches have a second one, at the lowest priority (see `rpc::background`). Any node
 //! answers any request. A request about another cell is forwarded to a host of that cell (see
 //! `rpc`), and a request about a match is forwarded to the match's leader (see `leader`).
 
@@ -23,6 +24,7 @@ use error::Result;
 use ironfield_core_control::admission::effort::EffortMeter;
 use ironfield_core_control::admission::headroom::Ratchet;
 use ironfield_core_control::admission::reservations::Reservations;
+use ironfield_core_control::live_matches::LiveMatches;
 use ironfield_protocol::api::NodeVersion;
 use ironfield_protocol::{CellId, NodeInfo};
 use ironfield_server_archive::{Archive, Pacer};
@@ -34,6 +36,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 /// The parts of a host or gateway process that the API needs.
@@ -52,6 +55,8 @@ pub struct Config {
     pub scratch: PathBuf,
     /// Whether admission control is off.
     pub admits_all: bool,
+    /// The runtime of the thread that serves passes and searches.
+    pub background: Handle,
     /// This is `None` on a gateway.
     pub host: Option<HostConfig>,
 }
@@ -63,6 +68,8 @@ pub struct HostConfig {
     pub rooms_max: usize,
     /// How long a node may be silent before the cell does without it.
     pub replace_after: Duration,
+    /// How long an ended match stays on its replicas.
+    pub linger: Duration,
     pub archive: Arc<Archive>,
     pub archive_jobs: mpsc::Receiver<ArchiveJob>,
 }
@@ -97,6 +104,10 @@ pub struct Node {
     reservations: Mutex<Reservations>,
     effort: Mutex<EffortMeter>,
     ratchet: Mutex<Ratchet>,
+    own_block: cell::admission::OwnBlock,
+    live_matches: Mutex<LiveMatches>,
+    main: Handle,
+    background: Handle,
     limits: http::Limits,
     audit: http::Audit,
 }
@@ -121,11 +132,14 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         edge,
         scratch,
         admits_all,
+        background,
         host,
     } = config;
     listener.set_nonblocking(true)?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
     let replace_after = host.as_ref().map(|host| host.replace_after).unwrap_or_default();
+    // A gateway does not know how long matches linger, so it remembers none.
+    let linger = host.as_ref().map(|host| host.linger).unwrap_or_default();
     let (host, archive_jobs) = host
         .map(|HostConfig { core, rooms_max, archive, archive_jobs, .. }| {
             (Host { core, rooms_max, archive }, archive_jobs)
@@ -157,6 +171,10 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         reservations: Default::default(),
         effort: Default::default(),
         ratchet: Default::default(),
+        own_block: Default::default(),
+        live_matches: Mutex::new(LiveMatches::new(linger)),
+        main: Handle::current(),
+        background,
         limits: Default::default(),
         audit: http::Audit::start()?,
     });
@@ -167,6 +185,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
     node.spawn(async |node| node.keep_probing_unreachable_cells().await);
     node.spawn(async |node| node.keep_clock_right().await);
     node.spawn(async |node| node.metrics.run_upkeep().await);
+    node.spawn(async |node| node.keep_renewing_block().await);
     node.spawn(Node::keep_origin_ticking);
     if let Some(jobs) = archive_jobs {
         node.spawn(async |node| node.keep_introducing_cell().await);

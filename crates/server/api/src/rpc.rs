@@ -13,6 +13,7 @@
 //! format. An older node refuses it in its own newest format, and is then called again in that one.
 //! If the request cannot be said in that one, the node's cell cannot carry it out either, so it is refused for good.
 
+pub mod background;
 pub mod clocks;
 pub mod envelope;
 pub mod leader;
@@ -68,6 +69,8 @@ pub trait Rpc: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
     /// Whether [`Node::call_cell`] may repeat it at another host, if one does not answer. If not, a
     /// call that was answered, even with a refusal, has no second copy that could arrive later.
     const IS_REPEATABLE: bool = true;
+    /// Whether the called node serves it on its [background] thread.
+    const IS_BACKGROUND: bool = false;
     type Response: Serialize + DeserializeOwned + Send;
 
     /// Whether its answer is shown to the API's caller, who must not get defaults for what an older format leaves out.

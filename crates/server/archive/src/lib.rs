@@ -39,6 +39,7 @@ mod outline;
 mod pacer;
 mod page;
 mod probes;
+mod runtime;
 mod saved_heads;
 mod saves;
 mod set_aside;
@@ -62,6 +63,7 @@ pub use ironfield_server_storage::{Blob, Source};
 pub use lookup::Lookup;
 pub use pacer::Pacer;
 pub use probes::{Probe, ProbeAnswer, Testimony};
+pub use runtime::on_runtime;
 pub use saves::SnapshotFile;
 pub use store::{Location, Store};
 

@@ -4,10 +4,12 @@
 //! each rise in the reported load fulfils the oldest reservations. When leavers hide the arrivals,
 //! a reservation lasts until it expires, so the count errs on the high side.
 
+use crate::admission::blocks::{Grant, PLACES, Renewal};
 use crate::admission::capacity::Capacity;
 use crate::admission::demand::{Amount, Demand, RequestId, Watched};
 use crate::admission::spectators::UnusedPasses;
 use ironfield_protocol::Time;
+use ironfield_protocol::api::SPECTATORS_PER_REQUEST_MAX;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -42,6 +44,22 @@ impl Reservations {
         self.rooms.add(rooms, now + MATCH_SHOWS_WITHIN);
         self.passes.add(now, spectators, watched, request);
         Ok(())
+    }
+
+    /// Counts the passes that a node has issued from its block, and returns whether it may have a new one. It may if the
+    /// largest request would still fit, so that no block stands in the way of a pass that somebody wants.
+    pub fn renew_block(&mut self, now: Time, capacity: &Capacity, renewal: &Renewal) -> bool {
+        for &Grant { count, watched, request } in &renewal.issued {
+            self.passes.add(now, count.into(), Some(watched), request);
+        }
+        let (promised, wanted) =
+            (self.promised(now, capacity), PLACES + SPECTATORS_PER_REQUEST_MAX);
+        let fits = capacity.check(promised, Demand::Spectators(wanted)).is_ok()
+            && capacity.check_time(promised, wanted.into(), renewal.costliest).is_ok();
+        if fits {
+            self.passes.add_block(now, renewal.node, renewal.costliest.packets_per_s);
+        }
+        fits
     }
 
     /// The load that the nodes report, plus what has been admitted and is still to come.

@@ -1,5 +1,6 @@
 //! How many spectators a cell's edges have the time for, and how many are still to come.
 
+use crate::admission::blocks;
 use crate::admission::costs::Costs;
 use crate::admission::demand::{RequestId, Watched};
 use crate::admission::supply::Supply;
@@ -51,6 +52,10 @@ pub struct UnusedPasses {
     issued: Vec<Issued>,
     connected: u64,
     arrivals: BTreeMap<NodeId, u64>,
+    /// The blocks that nodes are issuing passes from: the packets a second of each place, and when it lapses.
+    blocks: BTreeMap<NodeId, (u32, Time)>,
+    /// Spectators who have come before their passes were reported.
+    early: u64,
 }
 
 impl UnusedPasses {
@@ -58,6 +63,15 @@ impl UnusedPasses {
         let lifetime = watched.map(|it| Duration::from_secs(it.lifetime_s.into()));
         let expires = now + lifetime.unwrap_or(UNDATED_PASS_COUNTS_FOR);
         self.issued.push(Issued { count, watched, request, expires, check_at: now + CHECK_AFTER });
+    }
+
+    /// Counts a block for `node`, in place of any that it has.
+    pub fn add_block(&mut self, now: Time, node: NodeId, packets_per_s: u32) {
+        self.blocks.insert(node, (packets_per_s, now + blocks::COUNTED_FOR));
+    }
+
+    fn places_in_blocks(&self) -> u64 {
+        self.blocks.len() as u64 * u64::from(blocks::PLACES)
     }
 
     pub fn release(&mut self, request: RequestId) {
@@ -76,21 +90,24 @@ impl UnusedPasses {
         }
         // An older node reports no arrivals.
         let rise = connected.saturating_sub(std::mem::replace(&mut self.connected, connected));
-        arrived = arrived.max(rise);
+        arrived = arrived.max(rise) + self.early;
         for issued in self.issued.iter_mut().rev() {
             let used = arrived.min(issued.count);
             (arrived, issued.count) = (arrived - used, issued.count - used);
         }
         self.issued.retain(|it| it.count > 0 && now < it.expires);
+        self.blocks.retain(|_, &mut (_, until)| now < until);
+        self.early = arrived.min(self.places_in_blocks());
     }
 
     pub fn count(&self) -> u64 {
-        self.issued.iter().map(|it| it.count).sum()
+        self.issued.iter().map(|it| it.count).sum::<u64>() + self.places_in_blocks()
     }
 
     pub fn packets_per_s(&self) -> u64 {
         let of = |it: &Issued| Some(it.count * u64::from(it.watched?.packets_per_s));
-        self.issued.iter().filter_map(of).sum()
+        let of_blocks = self.blocks.values().map(|it| u64::from(it.0) * u64::from(blocks::PLACES));
+        self.issued.iter().filter_map(of).chain(of_blocks).sum()
     }
 
     /// Of the matches that are due to be checked for being over, the one with the most unused passes.

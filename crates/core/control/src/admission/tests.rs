@@ -225,7 +225,7 @@ fn a_reservation_counts_until_it_shows_in_the_load_or_expires() {
     for demand in
         [Demand::Spectators(100), Demand::Spectators(50), Demand::Match { seats: 4, turn_hz: 10 }]
     {
-        reservations.reserve(start, &capacity, demand, None, RequestId::random()).unwrap();
+        reservations.reserve(start, &capacity, demand, None, RequestId(0)).unwrap();
     }
     let mut promised = |after, spectators| {
         let mut capacity = Capacity::of(&cell(3, 0)).unwrap();
@@ -262,9 +262,7 @@ fn admits(nodes: &[NodeLoad], (matches, seats): (u32, u8), spectators: u32) -> b
     let capacity = Capacity::of(nodes).unwrap();
     let demands = (0..matches).map(|_| Demand::Match { seats, turn_hz: 10 });
     let mut demands = demands.chain([Demand::Spectators(spectators)]);
-    demands.all(|demand| {
-        reservations.reserve(now, &capacity, demand, None, RequestId::random()).is_ok()
-    })
+    demands.all(|demand| reservations.reserve(now, &capacity, demand, None, RequestId(0)).is_ok())
 }
 
 #[test]

@@ -4,6 +4,7 @@ use crate::drain::objection;
 use crate::health::evidence::Evidence;
 use crate::health::problem::ProblemName;
 use crate::health::report::NodeReport;
+use crate::health::{archiving, places, play};
 use ironfield_core_host::Overview;
 use ironfield_core_host::{GroupView, Health, HostView, RecordWait, Role};
 use ironfield_core_membership::load::{GroupLoad, Load};

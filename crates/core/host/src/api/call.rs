@@ -119,6 +119,8 @@ pub enum Call {
     NoteEvidence(bool),
     /// Says that it has some, and gives all the names that it will have in the archive.
     NameEvidence(Needs<4>, Vec<String>),
+    /// An `Inspect` that is in no hurry. It waits for the group's next turn instead of adding an entry to the log.
+    Peek(Needs<4>, MatchId),
 }
 
 /// A step in suspending or forking a match.

@@ -18,6 +18,7 @@ impl Host {
                 }
             }
             Call::Inspect(room)
+            | Call::Peek(_, room)
             | Call::End(room)
             | Call::Officiate(room, _)
             | Call::Save(room, _)
@@ -33,6 +34,7 @@ impl Host {
             Call::Create { id: room, .. }
             | Call::Preload { id: room, .. }
             | Call::Inspect(room)
+            | Call::Peek(_, room)
             | Call::End(room)
             | Call::Officiate(room, _)
             | Call::Save(room, _)

@@ -109,7 +109,11 @@ impl Leading<'_> {
 
         let (command, operation) = match *call {
             _ if let Some(operation) = repeated => (None, operation),
-            Call::Inspect(id) | Call::Recording(id) | Call::End(id) | Call::Officiate(id, _)
+            Call::Inspect(id)
+            | Call::Peek(_, id)
+            | Call::Recording(id)
+            | Call::End(id)
+            | Call::Officiate(id, _)
                 if self.state.may_have_lost(id) =>
             {
                 if !self.is_known_to_be_unarchived(id) {
@@ -172,7 +176,7 @@ impl Leading<'_> {
             Call::AcceptDamage(group) => {
                 (Some(Command::GiveUpSegments(self.cx.segments.given_up(group))), Operation::Done)
             }
-            Call::Inspect(id) => (None, Operation::Status(id)),
+            Call::Inspect(id) | Call::Peek(_, id) => (None, Operation::Status(id)),
             Call::Recording(id) => (None, Operation::Recording { id, must_be_over: true }),
             Call::Save(id, ref call) => self.on_save_call(id, call)?,
             _ => return Err(Refusal::Invalid("that call is not for a group".into())),
@@ -185,6 +189,9 @@ impl Leading<'_> {
                 let index = self.consensus.propose(&command, self.cx);
                 let index = index.ok_or(Refusal::NotLeader { hint: None })?;
                 self.leader.waiters.by_index.push_back((index, waiter));
+            }
+            None if matches!(call, Call::Peek(..)) => {
+                self.leader.waiters.ride(self.cx.now, self.consensus.log().last().index, waiter)
             }
             None => self.leader.waiters.unconfirmed.push(waiter),
         }
@@ -277,6 +284,9 @@ impl Leading<'_> {
                 }
             }
         }
+        while let Some(rider) = waiters.riders.pop_front_if(|it| it.waiter.until <= now) {
+            rider.waiter.refuse(None, self.cx);
+        }
         waiters
             .ending
             .extract_if(.., |waiter| waiter.until <= now)
@@ -302,6 +312,9 @@ impl Leading<'_> {
             self.leader.waiters.by_index.pop_front_if(|(at, _)| *at <= index)
         {
             self.answer(waiter, outcome);
+        }
+        while let Some(rider) = self.leader.waiters.riders.pop_front_if(|it| it.after < index) {
+            self.answer(rider.waiter, &Outcome::Nothing);
         }
     }
 

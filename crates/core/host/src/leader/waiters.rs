@@ -14,6 +14,18 @@ use std::time::Duration;
 const ENTRY_EVERY: Duration = Duration::from_millis(50);
 const ENTRIES_AT_ONCE: u32 = 4;
 
+/// A caller that is in no hurry waits this long for an entry that is proposed anyway, before it gets one. At ten turns
+/// a second, a group with a running match always has one sooner.
+const RIDES_FOR: Duration = Duration::from_millis(150);
+
+/// A waiter that any later entry confirms.
+pub(super) struct Rider {
+    /// The index of the last entry before it came.
+    pub(super) after: u64,
+    since: Time,
+    pub(super) waiter: Waiter,
+}
+
 /// The callers and edges that wait for proof that this replica still leads.
 #[derive(Default)]
 pub struct Waiters {
@@ -25,12 +37,17 @@ pub struct Waiters {
     pub(super) by_index: VecDeque<(u64, Waiter)>,
     /// Those that wait for a later turn: a match's last, or the one that shows an official's order.
     pub(super) ending: Vec<Waiter>,
+    pub(super) riders: VecDeque<Rider>,
     pub(super) signals: WaitingSignals,
 }
 
 impl Waiters {
     pub(super) fn len(&self) -> usize {
-        self.unconfirmed.len() + self.by_index.len() + self.ending.len()
+        self.unconfirmed.len() + self.by_index.len() + self.ending.len() + self.riders.len()
+    }
+
+    pub(super) fn ride(&mut self, now: Time, last_index: u64, waiter: Waiter) {
+        self.riders.push_back(Rider { after: last_index, since: now, waiter });
     }
 
     /// When those with no entry of their own should be given one.
@@ -38,7 +55,13 @@ impl Waiters {
         let spaced = self.spent_until - (ENTRIES_AT_ONCE - 1) * ENTRY_EVERY;
         let due =
             |it: &Waiter| if matches!(it.asker, Asker::Api(..)) { Time::ZERO } else { spaced };
-        self.unconfirmed.iter().map(due).fold(self.signals.entry_due(last_index), Time::min)
+        let stranded = self.riders.get(self.riders.partition_point(|it| it.after < last_index));
+        let for_riders = stranded.map(|it| it.since + RIDES_FOR);
+        self.unconfirmed
+            .iter()
+            .map(due)
+            .chain(for_riders)
+            .fold(self.signals.entry_due(last_index), Time::min)
     }
 
     pub(super) fn note_shared_entry(&mut self, now: Time) {
@@ -47,9 +70,11 @@ impl Waiters {
     }
 
     pub fn refuse_all(&mut self, hint: Option<NodeId>, cx: &mut Context) {
-        let Waiters { unconfirmed, by_index, ending, .. } = std::mem::take(self);
+        let Waiters { unconfirmed, by_index, ending, riders, .. } = std::mem::take(self);
         let all = unconfirmed.into_iter().chain(by_index.into_iter().map(|(_, waiter)| waiter));
-        all.chain(ending).for_each(|waiter| waiter.refuse(hint, cx));
+        all.chain(ending)
+            .chain(riders.into_iter().map(|it| it.waiter))
+            .for_each(|waiter| waiter.refuse(hint, cx));
     }
 }
 

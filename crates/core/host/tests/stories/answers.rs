@@ -2,6 +2,7 @@
 
 use crate::cell::{Cell, create_call};
 use ironfield_core_host::{Call, CallId, Input, Refusal, Reply};
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::upstream::{FeedId, ToHost};
 use ironfield_protocol::{CellId, Digest, GroupId, MatchId, NodeId, Seat};
 
@@ -116,4 +117,37 @@ fn a_match_is_counted_from_a_restart_until_its_group_has_a_leader_again() {
         assert_eq!(cell.overview(host).groups.iter().map(|it| it.rooms).sum::<u32>(), 1);
     }
     assert_eq!(cell.raft_leaders(id).len(), 1);
+}
+
+fn peek(id: MatchId) -> Call {
+    Call::Peek(Needs::met_by(Format(4)).unwrap(), id)
+}
+
+#[test]
+fn a_peek_adds_no_entry_to_a_group_that_closes_turns() {
+    let commits_with = |peeks: u64| {
+        let mut cell = Cell::new(3);
+        let (id, [leader, ..]) = cell.play();
+        let before = cell.stats(leader).commits;
+        for call in 0..20 {
+            if call < peeks {
+                cell.give(leader, Input::Call(CallId(call), peek(id)));
+            }
+            cell.run_ms(130);
+        }
+        (0..peeks).for_each(|_| assert!(matches!(cell.next_reply(), Ok(Reply::Status(_)))));
+        cell.stats(leader).commits - before
+    };
+    assert_eq!(commits_with(20), commits_with(0));
+}
+
+#[test]
+fn a_peek_is_answered_in_an_idle_group_but_not_by_a_leader_without_a_majority() {
+    let mut cell = Cell::new(3);
+    let (id, [leader, ..]) = cell.play();
+    cell.call(leader, Call::End(id)).unwrap();
+    cell.run_ms(2000);
+    assert!(matches!(cell.call(leader, peek(id)), Ok(Reply::Status(_))));
+    cell.cut_off.insert(leader);
+    assert!(matches!(cell.call(leader, peek(id)), Err(Refusal::NotLeader { .. })));
 }

@@ -4,18 +4,21 @@
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
+use ironfield_core_control::admission::blocks::{Block, Grant, RENEW_EVERY, Renewal};
 use ironfield_core_control::admission::capacity::Capacity;
 use ironfield_core_control::admission::demand::{Demand, RequestId, Watched};
 use ironfield_core_control::admission::effort::Reading;
 use ironfield_protocol::CellId;
 use ironfield_protocol::api::{CellLoad, ProblemCode};
+use ironfield_protocol::format::Format;
 use ironfield_server_membership::gossip::LocalNode;
 use ironfield_server_membership::{Load, NodeLimits, NodeLoad};
 use ironfield_server_net::clock;
 use metrics::gauge;
 use serde::{Deserialize, Serialize};
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Mutex};
 use std::time::Duration;
+use tokio::sync::Notify;
 
 /// How long a host waits for the coordinator before it decides alone. It is short, because
 /// spectators must still get their passes promptly just after the coordinator has died.
@@ -46,23 +49,13 @@ impl Rpc for Reserve {
         if node.admits_all {
             return Ok(());
         }
-        let nodes = node.cell_loads();
-        let Some(mut capacity) = Capacity::of(&nodes) else { return Ok(()) };
-        node.ratchet.lock().unwrap().apply(clock::now(), &nodes, &mut capacity.headroom);
-        let is_serving_host = |it: &&NodeLoad| it.serving && it.info.peer_address.is_some();
-        if let Some(coordinator) = nodes.iter().find(is_serving_host)
-            && coordinator.info.id != node.info.id
-            && !self.is_forwarded
-            && let Ok(target) = node.target(&coordinator.info)
+        let forwarded = Reserve { is_forwarded: true, ..self };
+        if !self.is_forwarded
+            && let Some(decision) = node.ask_coordinator(&forwarded).await
         {
-            let forwarded = Reserve { is_forwarded: true, ..self };
-            let call = node.call_at(&target, &forwarded);
-            match tokio::time::timeout(COORDINATOR_TIMEOUT, call).await {
-                Ok(Err(error)) if error.code() != ProblemCode::Overloaded => {}
-                Ok(decision) => return decision,
-                Err(_timed_out) => {}
-            }
+            return decision;
         }
+        let Some(capacity) = node.capacity_to_admit() else { return Ok(()) };
         let mut reservations = node.reservations.lock().unwrap();
         reservations
             .reserve(clock::now(), &capacity, self.demand, self.watched, self.request)
@@ -73,6 +66,43 @@ impl Rpc for Reserve {
                 ))
             })
     }
+}
+
+/// Asks a host whether a node may have a new block of places for spectators.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RenewBlock {
+    renewal: Renewal,
+    is_forwarded: bool,
+}
+
+impl Rpc for RenewBlock {
+    const NAME: &str = "renew-block";
+    const SINCE: Format = Format(4);
+    type Response = bool;
+
+    async fn handle(self, node: &Node) -> Result<bool> {
+        if node.admits_all {
+            return Ok(true);
+        }
+        let (is_final, forwarded) = (self.is_forwarded, RenewBlock { is_forwarded: true, ..self });
+        if !is_final && let Some(decision) = node.ask_coordinator(&forwarded).await {
+            return decision;
+        }
+        let Some(capacity) = node.capacity_to_admit() else { return Ok(false) };
+        Ok(node.reservations.lock().unwrap().renew_block(
+            clock::now(),
+            &capacity,
+            &forwarded.renewal,
+        ))
+    }
+}
+
+/// This node's block of places for spectators in its own cell, and what wakes the task that renews it.
+#[derive(Default)]
+pub struct OwnBlock {
+    block: Mutex<Block>,
+    is_wanted: Notify,
+    is_half_used: Notify,
 }
 
 /// Has a cell give back the spectators' places of a request that has failed.
@@ -101,8 +131,55 @@ impl Rpc for Release {
 }
 
 impl Node {
+    /// The coordinator's decision, unless this host is the coordinator or must decide alone.
+    async fn ask_coordinator<R: Rpc>(&self, request: &R) -> Option<Result<R::Response>> {
+        let members = self.membership.members(self.status());
+        let coordinator =
+            members.iter().find(|it| it.status.serving && it.info.peer_address.is_some());
+        let target = self.target(&coordinator.filter(|it| !self.is_me(&it.info))?.info).ok()?;
+        match tokio::time::timeout(COORDINATOR_TIMEOUT, self.call_at(&target, request))
+            .await
+            .ok()?
+        {
+            Err(error) if error.code() != ProblemCode::Overloaded => None,
+            decision => Some(decision),
+        }
+    }
+
+    /// The cell's capacity, or `None` if that is not known yet.
+    fn capacity_to_admit(&self) -> Option<Capacity> {
+        let nodes = self.cell_loads();
+        let mut capacity = Capacity::of(&nodes)?;
+        self.ratchet.lock().unwrap().apply(clock::now(), &nodes, &mut capacity.headroom);
+        Some(capacity)
+    }
+
+    /// Reports the passes that were issued from this node's block, and renews it, while spectators keep coming.
+    pub(crate) async fn keep_renewing_block(&self) {
+        let OwnBlock { block, is_wanted, is_half_used } = &self.own_block;
+        loop {
+            is_wanted.notified().await;
+            let Some(renewal) = block.lock().unwrap().renew(self.info.id) else { continue };
+            let (asked_at, request) = (clock::now(), RenewBlock { renewal, is_forwarded: false });
+            let is_granted = self.call_cell(self.info.cell, &request).await.unwrap_or(false);
+            block.lock().unwrap().on_renewed(asked_at, &request.renewal, is_granted);
+            tokio::time::timeout(RENEW_EVERY, is_half_used.notified()).await.ok();
+        }
+    }
+
+    fn take_from_block(&self, grant: Grant) -> bool {
+        let mut block = self.own_block.block.lock().unwrap();
+        let is_taken = block.take(clock::now(), grant);
+        self.own_block.is_wanted.notify_one();
+        if block.is_half_used() {
+            self.own_block.is_half_used.notify_one();
+        }
+        is_taken
+    }
+
     /// Gives back what `request` was granted in `cell`. If that fails, it lapses by itself.
     pub(crate) async fn release(&self, cell: CellId, request: RequestId) {
+        self.own_block.block.lock().unwrap().release(request);
         let release = Release { request, is_forwarded: false };
         tokio::time::timeout(RELEASE_TIMEOUT, self.call_cell(cell, &release)).await.ok();
     }
@@ -126,6 +203,11 @@ impl Node {
         watched: Watched,
         request: RequestId,
     ) -> Result<()> {
+        let has_blocks =
+            cell == self.info.cell && self.membership.versions().in_use() >= RenewBlock::SINCE;
+        if has_blocks && self.take_from_block(Grant { count, watched, request }) {
+            return Ok(());
+        }
         let (demand, watched) = (Demand::Spectators(count), Some(watched));
         self.reserve(cell, Reserve { demand, watched, request, is_forwarded: false }).await
     }

@@ -90,7 +90,11 @@ struct Route {
 }
 
 fn route<R: Rpc>() -> Route {
-    let serve = async |State(node): Shared, body: Bytes| rpc::serve::<R>(&node, body).await;
+    let serve = async |State(node): Shared, body: Bytes| {
+        let served = node.clone();
+        let answer = async move { rpc::serve::<R>(&served, body).await };
+        if R::IS_BACKGROUND { node.in_background(answer).await } else { answer.await }
+    };
     Route {
         router: Router::new().route(&rpc::path::<R>(), post(serve)),
         #[cfg(test)]
@@ -135,6 +139,7 @@ fn rpcs() -> Vec<Route> {
         route::<admission::Release>(),
         route::<admin::ReadVersion>(),
         route::<admission::Reserve>(),
+        route::<admission::RenewBlock>(),
         route::<crate::admin::acceptance::AcceptGaps>(),
         route::<crate::admin::acceptance::ListGaps>(),
         route::<crate::admin::acceptance::ReadLoss>(),

@@ -18,6 +18,7 @@ use crate::matches::saves::request::ForkRequest;
 use crate::matches::search::query::SearchQuery;
 use crate::matches::seed::Seed;
 use crate::rpc::Rpc;
+use crate::rpc::background::Lane::Background;
 use crate::rpc::members::RunOf;
 use crate::rpc::resource::Resource;
 use crate::{Error, Node, Result};
@@ -64,7 +65,7 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(ReadOnly, "/v1/matches/{id}/replay", get(download))
         .add(ReadOnly, "/v1/matches/{id}/forks", get(forks))
         .add(ReadOnly, "/v1/matches/{id}/timeline", get(timeline))
-        .add(ReadOnly, "/v1/search", get(search))
+        .add_in(Background, ReadOnly, "/v1/search", get(search))
         .add(ReadOnly, "/v1/feed", get(results))
         .add(ReadOnly, "/v1/cells", get(cells))
         .add(ReadOnly, "/v1/cluster", get(cluster))
@@ -80,7 +81,7 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         )
         .add(Matchmaker, "/v1/matches", post(create))
         .add(Matchmaker, "/v1/matches/from-replay", post(resume))
-        .add(Matchmaker, "/v1/matches/{id}/passes", post(passes))
+        .add_in(Background, Matchmaker, "/v1/matches/{id}/passes", post(passes))
         .add(Matchmaker, "/v1/matches/{id}/broadcast", post(broadcast))
         .add(Matchmaker, "/v1/matches/{id}/end", post(end))
         .add(Matchmaker, "/v1/matches/{id}/suspend", post(suspend))

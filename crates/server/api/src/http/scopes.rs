@@ -2,6 +2,7 @@
 
 use crate::http::audit::Line;
 use crate::http::connection::Caller;
+use crate::rpc::background::Lane;
 use crate::rpc::resource::Resource;
 use crate::{Error, Node};
 use axum::extract::{Request, State};
@@ -27,7 +28,19 @@ impl ScopedRoutes {
 
     /// Serves `handler` at `path`, to keys whose scope is `needed` or wider.
     pub fn add(self, needed: Scope, path: &str, handler: MethodRouter<Arc<Node>>) -> ScopedRoutes {
-        let handler = handler.route_layer(from_fn_with_state((self.node.clone(), needed), admit));
+        self.add_in(Lane::Main, needed, path, handler)
+    }
+
+    /// The same, on the thread of `lane`.
+    pub fn add_in(
+        self,
+        lane: Lane,
+        needed: Scope,
+        path: &str,
+        handler: MethodRouter<Arc<Node>>,
+    ) -> ScopedRoutes {
+        let handler =
+            handler.route_layer(from_fn_with_state((self.node.clone(), lane, needed), admit));
         ScopedRoutes { router: self.router.route(path, handler), ..self }
     }
 
@@ -38,7 +51,7 @@ impl ScopedRoutes {
 }
 
 async fn admit(
-    State((node, needed)): State<(Arc<Node>, Scope)>,
+    State((node, lane, needed)): State<(Arc<Node>, Lane, Scope)>,
     Extension(key): Extension<KeyName>,
     Extension(caller): Extension<Arc<Caller>>,
     request: Request,
@@ -50,11 +63,18 @@ async fn admit(
         forbidden(key, needed)
     } else if let Err(no_room) = unsent.ensure_room() {
         no_room.into_response()
-    } else if let Some(_slot) = shares.try_take(key, Resource::Request) {
-        let work = node.limits.serve(key, next.run(request));
-        let response = match line {
-            Some(line) => node.audit.carry_out(line, work).await.into_response(),
-            None => work.await,
+    } else if let Some(_slot) = shares.try_take_in(lane, key, Resource::Request) {
+        let served = node.clone();
+        let work = async move {
+            let work = served.limits.serve(key, next.run(request));
+            match line {
+                Some(line) => served.audit.carry_out(line, work).await.into_response(),
+                None => work.await,
+            }
+        };
+        let response = match lane {
+            Lane::Main => work.await,
+            Lane::Background => node.in_background(work).await,
         };
         // Many requests may have begun while there was room. An order that was carried out must say so.
         return match unsent.ensure_room() {

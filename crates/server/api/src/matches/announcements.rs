@@ -71,7 +71,10 @@ impl Node {
     ) -> Result<(TurnNumber, MatchStatus)> {
         let key = token_of(key, &None);
         let order = Order::Announce { key, announcement, vacancy };
-        self.call_cell(self.cell_to_read(id), &Announce(id, order)).await
+        let outcome = self.call_cell(self.cell_to_read(id), &Announce(id, order)).await;
+        // The match now needs version 2 of the protocol, which its tickets should say.
+        self.live_matches.lock().unwrap().forget(id);
+        outcome
     }
 }
 

@@ -1,17 +1,18 @@
 //! Issues passes. A pass is a signed ticket, and the list of edges at which to present it.
 
 use crate::matches::overflow::{Sharing, cells_to_ask};
-use crate::matches::{Inspect, unless_cut_off};
+use crate::matches::{Inspect, status_after, unless_cut_off};
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_core_control::admission::demand::{RequestId, Watched};
 use ironfield_core_control::edge_list::edges;
-use ironfield_core_host::OrderError;
+use ironfield_core_control::live_matches::Watchable;
+use ironfield_core_host::{Call, OrderError};
 use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes, Phase};
 use ironfield_protocol::api::{
     SPECTATORS_PER_REQUEST_MAX, TICKET_TTL_DEFAULT_S, TICKET_TTL_MAX_S, schema,
 };
-use ironfield_protocol::limits::spectator_packets_per_s;
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::{EdgeAddress, EdgeOrder, MatchId, PassGeneration, Seat, SeatResult};
 use ironfield_server_membership::Stage;
@@ -106,6 +107,33 @@ pub fn generation(status: &MatchStatus, seat: Seat) -> PassGeneration {
     seat_result(status, seat).map(|it| it.pass_generation).unwrap_or_default()
 }
 
+fn ensure_on_replicas(status: &MatchStatus) -> Result<()> {
+    if status.replicas.is_empty() {
+        return Err(Error::conflict("the match has gone to the archive; fetch its replay"));
+    }
+    Ok(())
+}
+
+/// The generation of a new pass for a seat, or the reason why it can have none.
+fn valid_generation(status: &MatchStatus, seat: Seat) -> Result<PassGeneration> {
+    // After a power cut, the player would pass for proof that backups have undone the loading.
+    if status.room.phase == Phase::Loading {
+        return Err(Error::conflict("the match is still loading"));
+    }
+    ensure_on_replicas(status)?;
+    let seats = status.spec.seats;
+    match seat_result(status, seat) {
+        _ if seat.0 >= seats => {
+            Err(Error::bad_request(format_args!("`seat`: the match has {seats} seats, from 0")))
+        }
+        Some(it) if it.removed => {
+            Err(Error::conflict("an official has removed that seat from the match"))
+        }
+        Some(it) if it.open => Err(Error::conflict(OrderError::SeatOpen(seat))),
+        _ => Ok(generation(status, seat)),
+    }
+}
+
 impl Node {
     pub(crate) async fn passes(&self, id: MatchId, request: PassRequest) -> Result<Passes> {
         let lifetime = lifetime(request.ticket_ttl_s)?;
@@ -116,38 +144,44 @@ impl Node {
         if request.seat.is_none() && request.spectators == 0 {
             return Err(Error::bad_request("ask for a `seat`, for `spectators`, or for both"));
         }
-        let status =
-            self.call_cell(self.cell_to_read(id), &Inspect(id)).await.and_then(unless_cut_off)?;
-        // After a power cut, the player would pass for proof that backups have undone the loading.
-        if request.seat.is_some() && status.room.phase == Phase::Loading {
-            return Err(Error::conflict("the match is still loading"));
-        }
-        if status.replicas.is_empty() {
-            return Err(Error::conflict("the match has gone to the archive; fetch its replay"));
-        }
-        if request.seat.is_some_and(|seat| seat.0 >= status.spec.seats) {
-            let seats = status.spec.seats;
-            return Err(Error::bad_request(format_args!(
-                "`seat`: the match has {seats} seats, from 0"
-            )));
-        }
-        if request.seat.and_then(|seat| seat_result(&status, seat)).is_some_and(|it| it.removed) {
-            return Err(Error::conflict("an official has removed that seat from the match"));
-        }
-        if let Some(seat) =
-            request.seat.filter(|&it| seat_result(&status, it).is_some_and(|it| it.open))
-        {
-            return Err(Error::conflict(OrderError::SeatOpen(seat)));
-        }
-        let seat = request.seat.map(|seat| (seat, generation(&status, seat)));
-        let mut passes = self.seat_passes(&status, seat, lifetime).await?;
+        let (mut passes, watchable) = match request.seat {
+            Some(seat) => {
+                let status = self
+                    .call_cell(self.cell_to_read(id), &Inspect(id))
+                    .await
+                    .and_then(unless_cut_off)?;
+                let seats = [(seat, valid_generation(&status, seat)?)];
+                (self.seat_passes(&status, seats, lifetime).await?, Watchable::of(&status))
+            }
+            None => (Vec::new(), self.watchable(id).await?),
+        };
         if request.spectators > 0 {
             let issued = self.audiences.of(id).saturating_add(request.spectators);
             let audience = issued.max(request.audience);
-            passes.extend(self.view_passes(&status, request.spectators, audience, lifetime).await?);
+            passes.extend(
+                self.view_passes(&watchable, request.spectators, audience, lifetime).await?,
+            );
             self.audiences.grow(id, request.spectators);
         }
         Ok(Passes { passes })
+    }
+
+    /// Fails unless the match takes spectators. Its leader is asked only if that is not known here.
+    async fn watchable(&self, id: MatchId) -> Result<Watchable> {
+        let (asked_at, view, cell) = (clock::now(), self.membership.view(), self.cell_to_read(id));
+        if let Some(watchable) = self.live_matches.lock().unwrap().get(asked_at, &view, id) {
+            return Ok(watchable);
+        }
+        let status = match Needs::met_by(self.membership.versions().in_use()) {
+            Some(needs) if self.is_host_of(cell) => {
+                status_after(self, id, Call::Peek(needs, id)).await?
+            }
+            _ => self.call_cell(cell, &Inspect(id)).await?,
+        };
+        let status = unless_cut_off(status)?;
+        ensure_on_replicas(&status)?;
+        self.live_matches.lock().unwrap().on_status(asked_at, &view, &status);
+        Ok(Watchable::of(&status))
     }
 
     /// The one pass for all viewers of a match's broadcast.
@@ -178,20 +212,25 @@ impl Node {
     ) -> Result<Vec<Pass>> {
         let members = self.members_for_players_of(status).await?;
         let edges = edges(&members, status.leader, EdgeOrder::for_players_of(status.id));
+        let watchable = Watchable::of(status);
         let pass = |(seat, generation)| {
-            self.pass(status, Grant::Seat(seat), generation, lifetime, edges.clone())
+            let present = seat_result(status, seat).filter(|it| it.pass_generation == generation);
+            let occupancy = present.map(|it| it.occupants.len().saturating_sub(1) as u32);
+            let pass =
+                self.pass(&watchable, Grant::Seat(seat), generation, lifetime, edges.clone());
+            Pass { seat: Some(seat), occupancy, ..pass }
         };
         Ok(seats.into_iter().map(pass).collect())
     }
 
     async fn view_passes(
         &self,
-        status: &MatchStatus,
+        watchable: &Watchable,
         count: u32,
         audience: u32,
         lifetime: Duration,
     ) -> Result<Vec<Pass>> {
-        let id = status.id;
+        let &Watchable { id, packets_per_s, .. } = watchable;
         let members = self.members(self.cell_to_read(id)).await?;
         let others = {
             let view = self.membership.view();
@@ -208,7 +247,6 @@ impl Node {
         let others: Vec<_> = others.into_iter().filter_map(cached).collect();
         let mut sharing = Sharing::new(id, &members, &others, audience);
         let (request, asked) = (RequestId(fastrand::u64(..)), Mutex::new(BTreeSet::new()));
-        let packets_per_s = spectator_packets_per_s(status.spec.seats, status.spec.turn_hz);
         let watched = Watched { id, packets_per_s, lifetime_s: lifetime.as_secs() as u32 };
         let admit = async |cell, count| {
             asked.lock().unwrap().insert(cell);
@@ -220,7 +258,7 @@ impl Node {
         };
         let pass = |edges| {
             let grant = Grant::View { serial: fastrand::u64(..) };
-            self.pass(status, grant, PassGeneration::default(), lifetime, edges)
+            self.pass(watchable, grant, PassGeneration::default(), lifetime, edges)
         };
         let placed = sharing.place(count, admit).await;
         if placed.is_err() {
@@ -237,23 +275,15 @@ impl Node {
 
     fn pass(
         &self,
-        status: &MatchStatus,
+        &Watchable { id: match_id, ref build, needs_version_2, .. }: &Watchable,
         grant: Grant,
         generation: PassGeneration,
         lifetime: Duration,
         edges: Vec<EdgeAddress>,
     ) -> Pass {
         let expires_unix_s = clock::unix_s() + lifetime.as_secs();
-        let ticket = Ticket { match_id: status.id, grant, expires_unix_s, generation };
-        let seat = match grant {
-            Grant::Seat(seat) => Some(seat),
-            Grant::View { .. } => None,
-        };
-        let build = status.spec.build.as_deref();
-        let ticket = self.keys.tickets().sign_for(&ticket, status.room.needs_version_2, build);
-        let result = seat.and_then(|it| seat_result(status, it));
-        let present = result.filter(|it| it.pass_generation == generation);
-        let occupancy = present.map(|it| it.occupants.len().saturating_sub(1) as u32);
-        Pass { match_id: status.id, seat, occupancy, ticket, edges, caches: vec![] }
+        let ticket = Ticket { match_id, grant, expires_unix_s, generation };
+        let ticket = self.keys.tickets().sign_for(&ticket, needs_version_2, build.as_deref());
+        Pass { match_id, seat: None, occupancy: None, ticket, edges, caches: vec![] }
     }
 }

@@ -13,6 +13,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{Identity, NodeInfo};
+use ironfield_server_archive::on_runtime;
 use ironfield_server_membership::{Entry, Rejection};
 use ironfield_server_net::Traffic;
 use ironfield_server_net::keys::KeyName;
@@ -109,7 +110,8 @@ impl Node {
             Ok(key) => request.header(FOR_KEY, encode(&key)),
             Err(_) => request,
         };
-        let response = request.body(body).timeout(timeout).send().await?;
+        let response =
+            on_runtime(&self.main, || request.body(body).timeout(timeout).send()).await?;
         if response.status() == StatusCode::MISDIRECTED_REQUEST {
             let rejection: Rejection = decode(response.headers(), REJECTION)?;
             self.membership.on_rejected(&rejection);

@@ -55,7 +55,7 @@ impl Rpc for AtCore {
     type Response = CoreResult;
 
     fn is_shown(&self) -> bool {
-        matches!(self.0, Call::Inspect(_) | Call::End(_) | Call::Create { .. })
+        matches!(self.0, Call::Inspect(_) | Call::Peek(..) | Call::End(_) | Call::Create { .. })
     }
 
     async fn handle(self, node: &Node) -> Result<CoreResult> {
@@ -135,6 +135,7 @@ impl Rpc for AtLeader {
 fn match_of(call: &Call) -> Option<MatchId> {
     match *call {
         Call::Create { id, .. } | Call::Preload { id, .. } | Call::Save(id, _) => Some(id),
+        Call::Peek(_, id) => Some(id),
         Call::Officiate(id, _) | Call::Inspect(id) | Call::End(id) | Call::Recording(id) => {
             Some(id)
         }

@@ -1,5 +1,6 @@
 //! The limited things that a request can take of a node, and each API key's share of them.
 
+use crate::rpc::background::Lane;
 use ironfield_server_net::Descriptors;
 
 /// The things of which each key has a limited number.
@@ -46,8 +47,12 @@ impl Resource {
         ]
     };
 
-    pub fn max_for_one_key(self) -> usize {
+    /// Each lane has this many slots of its own.
+    pub fn max_for_one_key(self, lane: Lane) -> usize {
         match self {
+            // The two lanes of a key of each scope must fit within the limits that are named below.
+            Resource::CoreCall if lane == Lane::Background => 128,
+            Resource::ForwardedCall if lane == Lane::Background => 64,
             // Half of the connections are for callers that have shown no key. A key of each scope
             // takes an eighth, which leaves an eighth for other nodes.
             Resource::Connection => Descriptors::shares().api / 8,

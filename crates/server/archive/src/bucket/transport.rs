@@ -1,6 +1,7 @@
 //! What happens to each HTTP request on its way to the store, below `object_store` and its retries.
 
 use super::signing::Signer;
+use crate::runtime::on_runtime;
 use async_trait::async_trait;
 use http::header::IF_NONE_MATCH;
 use http::{HeaderValue, Method, StatusCode};
@@ -15,6 +16,7 @@ use object_store::client::{
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
+use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 use tower_http::timeout::TimeoutBody;
 
@@ -28,6 +30,8 @@ const THROTTLED_FOR: Duration = Duration::from_millis(1100);
 pub struct Transport {
     requests: Mutex<Requests>,
     started: Instant,
+    /// The runtime that owns the connections, if the store was opened on one.
+    runtime: Option<Handle>,
     pub signer: Signer,
 }
 
@@ -55,7 +59,8 @@ impl HttpService for Service {
         if completes_an_upload(&request) {
             request.headers_mut().insert(IF_NONE_MATCH, HeaderValue::from_static("*"));
         }
-        let response = transport.send(client, request).await?;
+        let runtime = transport.runtime.clone().unwrap_or_else(Handle::current);
+        let response = on_runtime(&runtime, || transport.send(client, request)).await?;
         if response.status() == StatusCode::TOO_MANY_REQUESTS {
             // `object_store` tries again, but too soon.
             sleep(THROTTLED_FOR).await;
@@ -77,7 +82,12 @@ fn completes_an_upload(request: &HttpRequest) -> bool {
 
 impl Transport {
     pub fn new() -> Transport {
-        Transport { requests: Mutex::default(), started: Instant::now(), signer: Signer::default() }
+        Transport {
+            requests: Mutex::default(),
+            started: Instant::now(),
+            runtime: Handle::try_current().ok(),
+            signer: Signer::default(),
+        }
     }
 
     fn now(&self) -> Time {

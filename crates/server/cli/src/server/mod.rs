@@ -35,6 +35,9 @@ const BLOCKING_THREADS_MAX: usize = 32;
 /// and the API comes before its blocking threads.
 const NICENESS_STEP: i32 = 5;
 
+/// The lowest priority that there is.
+const NICENESS_MAX: i32 = 19;
+
 /// How many ended matches may wait for the archive. Each holds a replay, in a file if that is over
 /// 1 MiB. The thread that assembles replays waits when the queue is full.
 const ARCHIVE_QUEUE: usize = 16;
@@ -75,6 +78,18 @@ fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
         .thread_name("api-blocking")
         .on_thread_start(lower_priority)
         .build()
+}
+
+/// Starts the thread of passes and searches. Its blocking threads inherit its priority.
+fn start_background_runtime() -> std::io::Result<tokio::runtime::Handle> {
+    let runtime = runtime()?;
+    let handle = runtime.handle().clone();
+    std::thread::Builder::new().name("api-background".into()).spawn(move || {
+        // SAFETY: no pointer is passed. On Linux it concerns only this thread.
+        unsafe { libc::nice(NICENESS_MAX) };
+        runtime.block_on(std::future::pending::<()>())
+    })?;
+    Ok(handle)
 }
 
 fn lower_priority() {
@@ -191,6 +206,7 @@ async fn serve(
         edge,
         scratch: args.data.clone().unwrap_or_else(std::env::temp_dir),
         admits_all: args.admit_all,
+        background: start_background_runtime()?,
         host,
     };
     let node = ironfield_server_api::start(config)?;
@@ -295,10 +311,11 @@ fn start_host(
         tuning: host.tuning(node),
     };
     let (rooms_max, replace_after) = (config.replica.rooms_max, config.replica.replace_after);
+    let linger = config.replica.linger;
     let (jobs, archive_jobs) = tokio::sync::mpsc::channel(ARCHIVE_QUEUE);
     // A job that cannot be sent is dropped, which reports it as failed.
     let core = ironfield_server_host::start(config, move |job| drop(jobs.blocking_send(job)))?;
-    Ok(HostConfig { core, rooms_max, replace_after, archive, archive_jobs })
+    Ok(HostConfig { core, rooms_max, replace_after, linger, archive, archive_jobs })
 }
 
 fn start_edge(

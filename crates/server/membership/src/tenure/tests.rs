@@ -1,6 +1,7 @@
 use super::*;
 use crate::gossip::{Gossip, GossipReply};
 use crate::{Load, Status};
+use ironfield_protocol::NodeId;
 use ironfield_protocol::{Identity, NodeInfo};
 
 fn host(id: u32, place: &str) -> Membership {

@@ -1,4 +1,5 @@
 use super::*;
+use crate::admission::blocks::{Block, Grant, PLACES, RENEW_EVERY};
 use ironfield_protocol::limits::spectator_packets_per_s;
 use ironfield_protocol::{MatchId, NodeId};
 
@@ -105,4 +106,64 @@ fn four_small_gateways_take_a_final_of_30_000() {
     let gateways = (3..7).map(|machine| node(machine, SOCKETS, 0));
     let nodes = with_cores(cell(3, 0).into_iter().chain(gateways).collect(), 1, 2);
     assert!(Cell::of(nodes).fill(match_of(0, 2, 10)) >= 30_000);
+}
+
+impl Cell {
+    /// Issues one pass at a node as the server does. Returns whether it came from the block, or `None` if it is refused.
+    fn issue_at(&mut self, block: &mut Block, watched: Watched) -> Option<bool> {
+        let is_from_block =
+            block.take(self.now, Grant { count: 1, watched, request: RequestId(0) });
+        (is_from_block || self.issues(1, watched)).then_some(is_from_block)
+    }
+
+    fn renew(&mut self, node: u32, block: &mut Block) {
+        let Some(renewal) = block.renew(NodeId(node)) else { return };
+        let capacity = Capacity::of(&self.nodes).unwrap();
+        let is_granted = self.reservations.renew_block(self.now, &capacity, &renewal);
+        block.on_renewed(self.now, &renewal, is_granted);
+    }
+}
+
+#[test]
+fn nodes_with_blocks_fill_a_cell_exactly_and_seldom_ask_the_coordinator() {
+    let watched = match_of(0, 2, 10);
+    let mut plain = Cell::of_small_hosts(8);
+    let room = (0..).take_while(|_| plain.issues(1, watched)).count();
+    let (mut cell, mut blocks) = (Cell::of_small_hosts(8), <[Block; 3]>::default());
+    let mut issued = Vec::new();
+    for _each_second in 0..60 {
+        for (node, block) in (1..).zip(&mut blocks) {
+            issued.extend((0..100).filter_map(|_| cell.issue_at(block, watched)));
+            assert!(issued.len() <= room);
+            cell.renew(node, block);
+        }
+        cell.now += RENEW_EVERY;
+    }
+    assert_eq!(issued.len(), room);
+    assert!(3 * issued.iter().filter(|&&is_from_block| is_from_block).count() > 2 * room);
+}
+
+#[test]
+fn a_block_is_no_good_for_a_costlier_match_or_after_its_time() {
+    let (mut cell, mut block) = (Cell::of_small_hosts(8), Block::default());
+    let (cheap, costly) = (match_of(0, 2, 10), match_of(0, 2, 20));
+    assert_eq!(cell.issue_at(&mut block, cheap), Some(false));
+    cell.renew(1, &mut block);
+    assert_eq!([cheap, costly].map(|it| cell.issue_at(&mut block, it)), [Some(true), Some(false)]);
+    cell.now += 2 * RENEW_EVERY;
+    assert_eq!(cell.issue_at(&mut block, cheap), Some(false));
+}
+
+#[test]
+fn spectators_who_come_before_their_passes_are_reported_leave_none_unused() {
+    let (mut cell, mut block, watched) =
+        (Cell::of_small_hosts(8), Block::default(), match_of(0, 2, 10));
+    cell.issue_at(&mut block, watched);
+    cell.renew(1, &mut block);
+    (0..99).for_each(|_| assert_eq!(cell.issue_at(&mut block, watched), Some(true)));
+    load(&mut cell.nodes[1]).spectators_arrived = 100;
+    assert_eq!(cell.unused(), u64::from(PLACES));
+    cell.renew(1, &mut block);
+    cell.now += Duration::from_secs(10);
+    assert_eq!(cell.unused(), 0);
 }

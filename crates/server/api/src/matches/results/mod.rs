@@ -9,7 +9,6 @@
 
 mod cursor;
 mod read;
-mod request;
+pub mod request;
 
 pub use read::ReadResults;
-pub use request::FeedQuery;

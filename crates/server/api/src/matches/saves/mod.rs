@@ -1,10 +1,8 @@
 //! Suspends a match, archives its snapshots, and forks it.
 
 mod fork;
-mod request;
+pub mod request;
 pub mod rpcs;
-
-pub use request::ForkRequest;
 
 use crate::matches::{Inspect, unless_cut_off};
 use crate::rpc::leader::{AtLeader, status_in};

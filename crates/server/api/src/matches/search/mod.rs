@@ -2,10 +2,10 @@
 //!
 //! Each cell gives only the keys of its newest hits. Statuses are fetched for those that make the page.
 
-mod query;
+pub mod query;
 pub mod rpcs;
 
-pub use query::SearchQuery;
+use query::SearchQuery;
 
 use crate::matches::Inspect;
 use crate::rpc::resource::Resource;

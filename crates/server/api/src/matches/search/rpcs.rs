@@ -37,6 +37,7 @@ pub struct SearchCell(pub Search);
 
 impl Rpc for SearchCell {
     const NAME: &str = "search";
+    const IS_BACKGROUND: bool = true;
     type Response = Part;
 
     fn falls_short(part: &Part) -> bool {
@@ -122,6 +123,7 @@ pub struct SearchReplicas(Search);
 
 impl Rpc for SearchReplicas {
     const NAME: &str = "search-replicas";
+    const IS_BACKGROUND: bool = true;
     type Response = Held;
 
     async fn handle(self, node: &Node) -> Result<Self::Response> {
@@ -141,6 +143,7 @@ pub struct SearchStore(Search);
 
 impl Rpc for SearchStore {
     const NAME: &str = "search-store";
+    const IS_BACKGROUND: bool = true;
     type Response = Part;
 
     async fn handle(self, node: &Node) -> Result<Part> {
