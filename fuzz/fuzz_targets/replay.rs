@@ -46,7 +46,7 @@ fn resume(replay: &Replay) {
     let (mut now, mut link, mut record) = (Time::ZERO, replay.link(), Vec::new());
     let seq = sequencer.attach(now, Seat(0));
     sequencer.act(now, Seat(0), Action::Ready);
-    sequencer.act(now, Seat(0), Action::Input { seq, payload: b"move" });
+    sequencer.act(now, Seat(0), Action::Input { seq, payload: b"move", not_before: 0 });
     for _ in 0..8 {
         now += Duration::from_millis(500);
         record.clear();

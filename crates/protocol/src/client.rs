@@ -100,6 +100,16 @@ pub enum ClientMessage<'a> {
     /// An `Outcome` that goes ahead of inputs which do not fit in the window yet. It counts as one, but
     /// the seat is not done until an `Outcome` or `Finish` has followed those inputs.
     EarlyOutcome(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// An [`Action::Input`] that has a `not_before`.
+    AimedInput {
+        /// The input's number among those of its seat.
+        seq: InputSeq,
+        /// The first turn that may hold it.
+        not_before: TurnNumber,
+        /// The command, which only the game understands.
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
 }
 
 /// Where a client's stream of turns should begin.
@@ -125,6 +135,12 @@ pub enum Action<'a> {
         /// The command, which only the game understands.
         #[serde(with = "serde_bytes")]
         payload: &'a [u8],
+        /// The first turn that may hold it, or 0 for any. The room waits a second at most for that turn. This
+        /// encoding has the field only between servers, from format 4 on.
+        #[serde(default, skip_serializing_if = "is_never_aimed")]
+        #[cfg_attr(feature = "internal", serde(with = "crate::format::OptionalSince::<4>"))]
+        #[cfg_attr(not(feature = "internal"), serde(skip_deserializing))]
+        not_before: TurnNumber,
     },
     /// The game's hash after a turn.
     Report {
@@ -160,6 +176,14 @@ pub enum Action<'a> {
     Finish,
     /// The player gives up its seat for good.
     Leave,
+}
+
+/// Whether inputs are now encoded without their `not_before`.
+fn is_never_aimed(_: &TurnNumber) -> bool {
+    #[cfg(feature = "internal")]
+    return crate::format::Needs::<4>::met_by(crate::format::Format::current()).is_none();
+    #[cfg(not(feature = "internal"))]
+    true
 }
 
 /// What one seat says about its game's state after a turn. It is that seat's vote on a snapshot.

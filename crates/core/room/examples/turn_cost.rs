@@ -30,7 +30,11 @@ fn run(rooms: u32, turns: u32, reports: bool) -> u128 {
         for (sequencer, replicas) in &mut matches {
             for seat in (0..SEATS).map(Seat) {
                 if (turn + u32::from(seat.0)) % 4 == 0 {
-                    sequencer.act(now, seat, Action::Input { seq: turn, payload: &[0; 24] });
+                    sequencer.act(
+                        now,
+                        seat,
+                        Action::Input { seq: turn, payload: &[0; 24], not_before: 0 },
+                    );
                 }
                 if reports && turn % 10 == 1 {
                     sequencer.act(now, seat, Action::Report { turn: turn - 1, hash: 7.into() });

@@ -228,13 +228,13 @@ impl Sequencer {
             return;
         }
         match action {
-            Action::Input { seq, payload }
+            Action::Input { seq, payload, not_before }
                 if self.inputs.is_next(seat, seq, payload)
                     && !self.may_have_two_games(seat)
                     && self.lifecycle.admits_input(seat, state) =>
             {
                 cov_mark::hit!(hedged_input_taken);
-                self.inputs.offer(seat, seq, payload, state);
+                self.inputs.offer(seat, seq, payload, not_before, state);
             }
             Action::Report { turn, hash } if !state.came_after(seat, turn) => {
                 self.detector.receive(seat, turn, hash, state.turns);
@@ -284,9 +284,9 @@ impl Sequencer {
             self.owed_receipts.insert(seat);
         }
         match action {
-            Action::Input { seq, payload } => {
+            Action::Input { seq, payload, not_before } => {
                 if self.lifecycle.admits_input(seat, state) {
-                    self.inputs.offer(seat, seq, payload, state);
+                    self.inputs.offer(seat, seq, payload, not_before, state);
                 }
             }
             // A seat that has left may still watch, but it has no say about the turns after that. Nor has a

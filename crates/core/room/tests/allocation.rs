@@ -44,7 +44,11 @@ fn a_turn_with_inputs_allocates_nothing() {
             ALLOCATIONS.set(0);
         }
         now += room.spec().period();
-        sequencer.act(now, Seat(seq as u8 % 8), Action::Input { seq, payload: &[0; 24] });
+        sequencer.act(
+            now,
+            Seat(seq as u8 % 8),
+            Action::Input { seq, payload: &[0; 24], not_before: 0 },
+        );
         record.clear();
         assert!(
             sequencer.close(now, 0, &mut record)

@@ -84,6 +84,19 @@ impl Client {
         request
     }
 
+    /// Returns the next thing that a predicting game must do to its shown world. See [`Guess`](crate::Guess).
+    ///
+    /// Once a frame, after the requests and that frame's inputs, call this until it returns `None`.
+    /// The first call turns prediction on.
+    pub fn next_guess(&mut self) -> Option<crate::Guess> {
+        self.session.next_guess(self.now())
+    }
+
+    /// How well prediction is doing.
+    pub fn prediction_stats(&self) -> crate::PredictionStats {
+        self.session.prediction_stats()
+    }
+
     /// Returns the oldest unread notice. If thousands go unread, the oldest are dropped.
     pub fn next_notice(&mut self) -> Option<Notice> {
         if self.session.spec().is_none() && !self.is_over() && self.polled >= self.overdue_at {

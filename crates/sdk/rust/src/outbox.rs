@@ -24,12 +24,20 @@ const RETRY_REFUSED: Duration = Duration::from_millis(200);
 struct Pending {
     seq: InputSeq,
     payload: Box<[u8]>,
+    not_before: TurnNumber,
     /// Whether the copy that was sent on the current connection was refused.
     refused: bool,
     /// When it was last sent, unless the standby has been sent a copy too.
     unhedged_since: Option<Time>,
     /// Once it has been sent, the first turn that can hold it. Its like in an earlier one is another game's.
     first_turn: Option<TurnNumber>,
+}
+
+fn input_message(seq: InputSeq, payload: &[u8], not_before: TurnNumber) -> ClientMessage<'_> {
+    match not_before {
+        0 => ClientMessage::Act(Action::Input { seq, payload, not_before }),
+        _ => ClientMessage::AimedInput { seq, not_before, payload },
+    }
 }
 
 pub(crate) enum Report {
@@ -134,6 +142,11 @@ impl Outbox {
             && first_seq > std::mem::replace(&mut self.declined_seq, first_seq)
     }
 
+    /// The number of the oldest input that a turn may yet bring, or else of the next one.
+    pub fn oldest_waiting(&self) -> InputSeq {
+        self.inputs.front().map_or(self.next_seq, |input| input.seq)
+    }
+
     pub fn inputs_waiting(&self) -> usize {
         self.former_inputs.len() + self.inputs.len()
     }
@@ -145,7 +158,11 @@ impl Outbox {
         ironfield_prefetch::end_of_ring(self.reports.as_slices());
     }
 
-    pub fn push_input(&mut self, payload: &[u8]) -> Result<InputSeq, SendError> {
+    pub fn push_input(
+        &mut self,
+        payload: &[u8],
+        not_before: TurnNumber,
+    ) -> Result<InputSeq, SendError> {
         if payload.len() > INPUT_BYTES_MAX {
             return Err(SendError::TooLarge);
         }
@@ -158,6 +175,7 @@ impl Outbox {
         self.inputs.push_back(Pending {
             seq,
             payload: payload.into(),
+            not_before,
             refused: false,
             unhedged_since: None,
             first_turn: None,
@@ -339,13 +357,10 @@ impl Outbox {
             out.send_on_standby(standby, ClientMessage::Act(Action::Report { turn, hash }));
         }
         self.reports_hedged = self.reports_sent;
-        for Pending { seq, payload, unhedged_since, .. } in &mut self.inputs {
+        for Pending { seq, payload, not_before, unhedged_since, .. } in &mut self.inputs {
             if unhedged_since.take().is_some() {
                 out.trace(now, || Trace::Sent { seq: *seq, payload: payload.to_vec() });
-                out.send_on_standby(
-                    standby,
-                    ClientMessage::Act(Action::Input { seq: *seq, payload }),
-                );
+                out.send_on_standby(standby, input_message(*seq, payload, *not_before));
             }
         }
     }
@@ -369,14 +384,14 @@ impl Outbox {
     ) -> bool {
         let before = self.inputs_sent;
         let bytes_ahead: usize = self.saved_ahead.iter().map(|(_, len)| len).sum();
-        while let Some(Pending { seq, payload, refused, unhedged_since, first_turn }) =
+        while let Some(Pending { seq, payload, not_before, refused, unhedged_since, first_turn }) =
             self.inputs.get_mut(self.inputs_sent)
             && self.retry_at == Time::NEVER
             && self.saved_ahead.len() + self.inputs_sent < WINDOW_INPUTS
             && bytes_ahead + self.bytes_sent + payload.len() <= WINDOW_BYTES
         {
             out.trace(now, || Trace::Sent { seq: *seq, payload: payload.to_vec() });
-            out.act(now, conn, Action::Input { seq: *seq, payload });
+            out.send(now, conn, input_message(*seq, payload, *not_before));
             (*refused, *unhedged_since) = (false, Some(now));
             first_turn.get_or_insert(head);
             self.inputs_sent += 1;

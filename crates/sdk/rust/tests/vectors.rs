@@ -46,8 +46,8 @@ fn varints() -> Vec<Value> {
 fn client_messages() -> Vec<Value> {
     let hello = |start| ClientMessage::Hello { version: VERSION, ticket: "TICKET", start };
     let actions = [
-        Action::Input { seq: 300, payload: &[1, 2, 3] },
-        Action::Input { seq: 301, payload: &[] },
+        Action::Input { seq: 300, payload: &[1, 2, 3], not_before: 0 },
+        Action::Input { seq: 301, payload: &[], not_before: 0 },
         Action::Report { turn: 41_200, hash: HASH },
         Action::Vouch(snapshot_claim()),
         Action::Upload { turn: 600, packed_len: 20_000, offset: 16_384, bytes: &[9, 8, 7] },

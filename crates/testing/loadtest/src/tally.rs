@@ -56,6 +56,14 @@ pub struct Counts {
     pub inputs_offered: u64,
     pub inputs_delivered: u64,
     pub inputs_refused: u64,
+    /// Predicting players' commands wait for their turns on purpose, so they are not among `commands`.
+    pub aimed_commands: Histogram,
+    /// The time from a predicting player's key until the frame that shows it.
+    pub keys: Histogram,
+    pub inputs_on_target: u64,
+    pub inputs_misplaced: u64,
+    /// How many turns a shown world was ahead, in each frame.
+    pub turns_ahead: Histogram,
     pub snapshot_ages: Histogram,
     /// For each planted divergence: its match, its first wrong turn, and how many turns later it
     /// was flagged.
@@ -190,6 +198,11 @@ impl Counts {
         self.inputs_offered += other.inputs_offered;
         self.inputs_delivered += other.inputs_delivered;
         self.inputs_refused += other.inputs_refused;
+        self.aimed_commands.add(&other.aimed_commands);
+        self.keys.add(&other.keys);
+        self.inputs_on_target += other.inputs_on_target;
+        self.inputs_misplaced += other.inputs_misplaced;
+        self.turns_ahead.add(&other.turns_ahead);
         self.snapshot_ages.add(&other.snapshot_ages);
         self.divergences.extend_from_slice(&other.divergences);
         self.replays_checked += other.replays_checked;

@@ -1,6 +1,7 @@
 //! A player or a spectator. It runs the real SDK and the demo game, and may misbehave in one way.
 
 pub mod cache;
+mod shown;
 mod signals;
 mod udp;
 
@@ -72,6 +73,8 @@ pub struct Bot {
     pub session: Session,
     pub checker: ClientChecker,
     game: Option<Game>,
+    /// Its second world, if it predicts.
+    shown: Option<shown::Shown>,
     script: Script,
     sockets: Vec<(ConnId, Socket)>,
     udp: UdpSockets,
@@ -133,6 +136,7 @@ impl Bot {
             session: join(&pass, world),
             checker,
             game: None,
+            shown: (world.scenario.predicts && index % 4 != 3).then(Default::default),
             script: Script::new(plan.spec.seed, pass.seat.unwrap_or(Seat(0))),
             sockets: Vec::new(),
             udp: UdpSockets::new(index),
@@ -251,6 +255,7 @@ impl Bot {
         }
         self.read_signals(world);
         self.act(world);
+        self.guess(world);
         self.report_to_checker(world);
         self.use_network(world);
 
@@ -260,6 +265,7 @@ impl Bot {
         due = due.min(self.cache.as_ref().map_or(Time::NEVER, cache::Path::deadline));
         if !self.session.is_over() {
             due = due.min(self.next_input).min(self.next_misbehaviour).min(self.repacker.due());
+            due = due.min(self.shown.as_ref().map_or(Time::NEVER, |_| now + shown::FRAME));
         }
         if due < self.wake_at {
             self.wake_at = due.max(now + ms(1));
@@ -273,6 +279,11 @@ impl Bot {
 
     fn do_request(&mut self, request: Request, world: &mut World) {
         let now = world.events.now;
+        match (&request, &mut self.shown) {
+            (Request::Begin { .. } | Request::Restore { .. }, Some(shown)) => shown.began(),
+            (Request::Play(saved), Some(shown)) => shown.saved(&saved.turn(), self.pass.seat),
+            _ => {}
+        }
         match (request, self.game.take()) {
             (Request::Begin { spec }, _) => {
                 self.game = Some(Game::new(&spec));
@@ -447,6 +458,7 @@ impl Bot {
             self.behaviour,
         );
         (self.session, self.game) = (join(&self.pass, world), None);
+        self.shown = self.shown.take().map(|_| Default::default());
     }
 
     fn report_to_checker(&mut self, world: &mut World) {

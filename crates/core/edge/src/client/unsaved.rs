@@ -30,8 +30,8 @@ enum Report {
 
 #[derive(Default)]
 pub struct Unsaved {
-    /// Each input's number and length, in order, and their payloads end to end.
-    inputs: VecDeque<(InputSeq, u16)>,
+    /// Each input's number, length and `not_before`, in order, and their payloads end to end.
+    inputs: VecDeque<(InputSeq, u16, TurnNumber)>,
     payloads: Vec<u8>,
     newest_taken: Option<InputSeq>,
     newest_saved: Option<InputSeq>,
@@ -65,7 +65,9 @@ impl Unsaved {
     pub fn take(&mut self, seen: FeedProgress, action: Action) -> Result<bool, Refusal> {
         self.forget(seen);
         match action {
-            Action::Input { seq, payload } => return self.take_input(seq, payload),
+            Action::Input { seq, payload, not_before } => {
+                return self.take_input(seq, payload, not_before);
+            }
             Action::Report { turn, hash } => self.reports.push_back(Report::Hash(turn, hash)),
             Action::Vouch(claim) => self.reports.push_back(Report::Vouch(Box::new(claim))),
             Action::Ready => self.ready = true,
@@ -99,7 +101,12 @@ impl Unsaved {
         self.reports.len() > BURST_REPORTS
     }
 
-    fn take_input(&mut self, seq: InputSeq, payload: &[u8]) -> Result<bool, Refusal> {
+    fn take_input(
+        &mut self,
+        seq: InputSeq,
+        payload: &[u8],
+        not_before: TurnNumber,
+    ) -> Result<bool, Refusal> {
         if payload.len() > INPUT_BYTES_MAX {
             return Err(Refusal::TooLarge);
         }
@@ -107,7 +114,7 @@ impl Unsaved {
             return Err(Refusal::OutOfOrder);
         }
         if Some(seq) <= self.newest_taken {
-            let is_held = self.inputs.binary_search_by_key(&seq, |&(seq, _)| seq).is_ok();
+            let is_held = self.inputs.binary_search_by_key(&seq, |&(seq, ..)| seq).is_ok();
             let is_repeat = is_held || Some(seq) == self.newest_taken;
             return if is_repeat { Ok(false) } else { Err(Refusal::OutOfOrder) };
         }
@@ -121,7 +128,7 @@ impl Unsaved {
             return Err(Refusal::WindowFull);
         }
         (self.newest_taken, self.reports_before_input) = (Some(seq), self.reports.len());
-        self.inputs.push_back((seq, payload.len() as u16));
+        self.inputs.push_back((seq, payload.len() as u16, not_before));
         self.payloads.extend_from_slice(payload);
         Ok(true)
     }
@@ -129,8 +136,8 @@ impl Unsaved {
     /// Forgets the inputs up to `seq`, which a turn holds. None of them can reach a later turn.
     pub fn saved(&mut self, seq: InputSeq) {
         self.newest_saved = self.newest_saved.max(Some(seq));
-        let count = self.inputs.partition_point(|&(held, _)| held <= seq);
-        let bytes: usize = self.inputs.drain(..count).map(|(_, len)| usize::from(len)).sum();
+        let count = self.inputs.partition_point(|&(held, ..)| held <= seq);
+        let bytes: usize = self.inputs.drain(..count).map(|(_, len, _)| usize::from(len)).sum();
         self.payloads.drain(..bytes);
         if self.inputs.is_empty() {
             self.payloads.shrink_to(1024);
@@ -206,10 +213,10 @@ impl Unsaved {
             });
         }
         let mut payloads = &self.payloads[..];
-        for &(seq, len) in &self.inputs {
+        for &(seq, len, not_before) in &self.inputs {
             let (payload, rest) = payloads.split_at(len.into());
             payloads = rest;
-            send(Action::Input { seq, payload });
+            send(Action::Input { seq, payload, not_before });
         }
         if let Some((wants_pause, _)) = self.pause {
             send(Action::WantPause(wants_pause));
@@ -256,7 +263,7 @@ mod tests {
     #[test]
     fn a_report_is_kept_while_the_input_after_it_is_unsaved_and_is_resent_ahead_of_it() {
         let (mut unsaved, mut seen) = (Unsaved::default(), FeedProgress::default());
-        let input = |seq| Action::Input { seq, payload: b"" };
+        let input = |seq| Action::Input { seq, payload: b"", not_before: 0 };
         for action in [report(10), input(1), report(20), input(2), report(30)] {
             unsaved.take(seen, action).unwrap();
         }

@@ -364,7 +364,7 @@ fn a_players_first_outcome_goes_to_every_leader_ahead_of_its_finish() {
 fn an_outcome_follows_the_inputs_before_it_to_a_new_leader() {
     let mut rig = Rig::new();
     let client = rig.player(0, 0);
-    rig.acts(client, Action::Input { seq: 1, payload: b"input" });
+    rig.acts(client, Action::Input { seq: 1, payload: b"input", not_before: 0 });
     rig.says_dated(client, &ClientMessage::Outcome(b"0 won"));
     rig.play(30);
     rig.elect(1);

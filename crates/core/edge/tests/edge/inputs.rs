@@ -7,7 +7,7 @@ const WINDOW: InputSeq = WINDOW_INPUTS as InputSeq;
 fn a_refused_input_reaches_no_leader_and_holds_up_no_other() {
     let mut rig = Rig::new();
     let player = rig.player(0, 0);
-    rig.acts(player, Action::Input { seq: 1, payload: &[0; INPUT_BYTES_MAX + 1] });
+    rig.acts(player, Action::Input { seq: 1, payload: &[0; INPUT_BYTES_MAX + 1], not_before: 0 });
     [5, 3, 5, 6, 5].into_iter().for_each(|seq| rig.acts(player, input(seq)));
     rig.wait_ms(20);
     rig.elect(1);
@@ -39,7 +39,7 @@ fn the_window_holds_so_many_bytes() {
     let player = rig.player(0, 0);
     let fit = (WINDOW_BYTES / INPUT_BYTES_MAX) as InputSeq;
     for seq in 1..=fit + 1 {
-        rig.acts(player, Action::Input { seq, payload: &[0; INPUT_BYTES_MAX] });
+        rig.acts(player, Action::Input { seq, payload: &[0; INPUT_BYTES_MAX], not_before: 0 });
     }
     rig.wait_ms(20);
     assert_eq!(rig.clients[player].refusals(), [(fit + 1, Refusal::WindowFull)]);

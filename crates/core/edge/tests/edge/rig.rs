@@ -142,7 +142,7 @@ pub fn node(host: usize) -> NodeId {
 }
 
 pub fn input(seq: InputSeq) -> Action<'static> {
-    Action::Input { seq, payload: b"move" }
+    Action::Input { seq, payload: b"move", not_before: 0 }
 }
 
 impl Rig {

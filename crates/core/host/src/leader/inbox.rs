@@ -28,7 +28,7 @@ pub(super) struct Waiting {
 }
 
 enum Kind {
-    Input(InputSeq, Range<u32>),
+    Input(InputSeq, Range<u32>, TurnNumber),
     Report(TurnNumber, StateHash),
 }
 
@@ -38,9 +38,9 @@ impl Inbox {
         let start = self.payloads.len() as u32;
         let kind = match *action {
             _ if self.payloads.len() + size_of_val(&self.actions[..]) >= BYTES_MAX => return false,
-            Action::Input { seq, payload } => {
+            Action::Input { seq, payload, not_before } => {
                 self.payloads.extend_from_slice(payload);
-                Kind::Input(seq, start..self.payloads.len() as u32)
+                Kind::Input(seq, start..self.payloads.len() as u32, not_before)
             }
             Action::Report { turn, hash } => Kind::Report(turn, hash),
             _ => return false,
@@ -51,9 +51,11 @@ impl Inbox {
 
     pub(super) fn action(&self, waiting: &Waiting) -> Action<'_> {
         match waiting.kind {
-            Kind::Input(seq, Range { start, end }) => {
-                Action::Input { seq, payload: &self.payloads[start as usize..end as usize] }
-            }
+            Kind::Input(seq, Range { start, end }, not_before) => Action::Input {
+                seq,
+                payload: &self.payloads[start as usize..end as usize],
+                not_before,
+            },
             Kind::Report(turn, hash) => Action::Report { turn, hash },
         }
     }

@@ -209,7 +209,7 @@ fn a_minute_of_a_busy_match_takes_few_pages_across_regions() {
     cell.lags.insert(NodeId(3), crate::ms(60));
     cell.tell(NodeId(1), &ToHost::Act { feed, seat: Seat(0), action: Action::Ready });
     for seq in 1..12_000 {
-        let action = Action::Input { seq, payload: &[0; 1000] };
+        let action = Action::Input { seq, payload: &[0; 1000], not_before: 0 };
         cell.tell(NodeId(1), &ToHost::Act { feed, seat: Seat(0), action });
         cell.run_ms(5);
     }

@@ -773,7 +773,9 @@ fn a_match_that_was_said_to_have_ended_is_not_held() {
 #[test]
 fn a_seat_that_had_other_turns_than_a_deposed_leaders_cuts_the_match_off_though_it_had_no_more() {
     for is_same in [true, false] {
-        let input = |it: &mut Story| it.act(0, Action::Input { seq: 5000, payload: b"unsaved" });
+        let input = |it: &mut Story| {
+            it.act(0, Action::Input { seq: 5000, payload: b"unsaved", not_before: 0 })
+        };
         let (mut story, saved) = with_a_deposed_leaders_turns(Story::playing(), input);
         // By now the log's last turns are in a segment.
         story.cell.idle_s(20);
@@ -793,7 +795,8 @@ fn a_seat_that_had_other_turns_than_a_deposed_leaders_cuts_the_match_off_though_
 
 #[test]
 fn seats_that_send_no_link_do_not_confirm_a_deposed_leaders_turns() {
-    let input = |it: &mut Story| it.act(0, Action::Input { seq: 5000, payload: b"unsaved" });
+    let input =
+        |it: &mut Story| it.act(0, Action::Input { seq: 5000, payload: b"unsaved", not_before: 0 });
     let (mut story, saved) = with_a_deposed_leaders_turns(Story::playing(), input);
     let (feed, generation, next_turn) = (story.cell.feed(), Default::default(), Some(saved + 2));
     for seat in (0..3).map(Seat) {
@@ -807,7 +810,8 @@ fn seats_that_send_no_link_do_not_confirm_a_deposed_leaders_turns() {
 
 #[test]
 fn a_seat_that_confirms_an_earlier_turn_does_not_vouch_for_one_that_sends_no_link() {
-    let input = |it: &mut Story| it.act(0, Action::Input { seq: 5000, payload: b"unsaved" });
+    let input =
+        |it: &mut Story| it.act(0, Action::Input { seq: 5000, payload: b"unsaved", not_before: 0 });
     let (mut story, saved) = with_a_deposed_leaders_turns(Story::playing(), input);
     story.claim(0, Some(saved - 2));
     story.attach(1, Some(saved + 2), None);
@@ -816,7 +820,8 @@ fn a_seat_that_confirms_an_earlier_turn_does_not_vouch_for_one_that_sends_no_lin
 
 #[test]
 fn a_new_leader_knows_that_seats_have_claimed_a_turn_in_doubt_without_a_link() {
-    let input = |it: &mut Story| it.act(0, Action::Input { seq: 5000, payload: b"unsaved" });
+    let input =
+        |it: &mut Story| it.act(0, Action::Input { seq: 5000, payload: b"unsaved", not_before: 0 });
     let (mut story, saved) = with_a_deposed_leaders_turns(Story::playing(), input);
     story.claim(0, Some(saved - 2));
     story.attach(1, Some(saved + 2), None);
@@ -996,7 +1001,8 @@ fn with_a_deposed_leaders_turns(mut story: Story, last_words: impl Fn(&mut Story
 
 #[test]
 fn turns_that_only_a_deposed_leader_had_are_neither_served_nor_kept() {
-    let input = |it: &mut Story| it.act(0, Action::Input { seq: 5000, payload: b"unsaved" });
+    let input =
+        |it: &mut Story| it.act(0, Action::Input { seq: 5000, payload: b"unsaved", not_before: 0 });
     let (mut story, saved) = with_a_deposed_leaders_turns(Story::playing(), input);
     story.cell.run_ms(3000);
     assert!(story.cut_power() > saved && story.cell.heads.last().unwrap().0 <= saved);
@@ -1251,7 +1257,9 @@ fn a_match_that_was_created_after_the_backups_is_not_denied_once_its_group_is_di
 #[test]
 fn a_seal_during_a_hold_keeps_no_turn_that_only_a_deposed_leader_had() {
     for held_for_ms in [0, 3000] {
-        let input = |it: &mut Story| it.act(0, Action::Input { seq: 5000, payload: b"unsaved" });
+        let input = |it: &mut Story| {
+            it.act(0, Action::Input { seq: 5000, payload: b"unsaved", not_before: 0 })
+        };
         let (mut story, saved) = with_a_deposed_leaders_turns(Story::playing(), input);
         story.cell.run_ms(held_for_ms);
         let leader = story.leader();

@@ -35,12 +35,21 @@ fn attach(generation: u32) -> ToHost<'static> {
 }
 
 fn input(seq: InputSeq) -> ToHost<'static> {
-    ToHost::Act { feed: FEED, seat: SEAT, action: Action::Input { seq, payload: &[] } }
+    ToHost::Act {
+        feed: FEED,
+        seat: SEAT,
+        action: Action::Input { seq, payload: &[], not_before: 0 },
+    }
 }
 
 fn forward(generation: u32, seq: InputSeq, payload: &[u8]) -> ToHost<'_> {
     let generation = PassGeneration(generation);
-    ToHost::Forward { feed: FEED, seat: SEAT, generation, action: Action::Input { seq, payload } }
+    ToHost::Forward {
+        feed: FEED,
+        seat: SEAT,
+        generation,
+        action: Action::Input { seq, payload, not_before: 0 },
+    }
 }
 
 /// A match whose first seat has had input 1 saved.

@@ -69,7 +69,10 @@ fn act(cell: &mut Cell, leader: NodeId, payload: &[u8]) {
             link: None,
         },
     );
-    cell.tell(leader, &ToHost::Act { feed, seat, action: Action::Input { seq: 1, payload } });
+    cell.tell(
+        leader,
+        &ToHost::Act { feed, seat, action: Action::Input { seq: 1, payload, not_before: 0 } },
+    );
 }
 
 /// The third host falls behind, and the other two are then accepted as lost.
@@ -931,7 +934,11 @@ fn seats_that_had_as_many_turns_as_a_deposed_leader_do_not_have_its_turns_kept()
     let shared = cell.turns.len() as u32;
     cell.tell(
         a,
-        &ToHost::Act { feed, seat, action: Action::Input { seq: 5000, payload: b"never saved" } },
+        &ToHost::Act {
+            feed,
+            seat,
+            action: Action::Input { seq: 5000, payload: b"never saved", not_before: 0 },
+        },
     );
     assert_turns_flow(&mut cell);
     [b, c].into_iter().for_each(|host| cell.stop(host));

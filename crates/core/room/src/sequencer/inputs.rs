@@ -1,5 +1,5 @@
-//! Queues each seat's inputs until they go into a turn: in order, once each, and no faster than the
-//! seat's byte rate. If a turn cannot hold them all, the seats share it equally.
+//! Queues each seat's inputs until they go into a turn: in order, once each, no sooner than the turn that
+//! they name, and no faster than the seat's byte rate. If a turn cannot hold them all, the seats share it equally.
 
 use crate::size::encoded_len;
 use crate::state::MatchState;
@@ -39,6 +39,8 @@ pub(super) struct Inputs {
     /// The seats whose queue is not empty.
     waiting: SeatSet,
     rate: Rate,
+    /// How many turns an input may wait for the turn that it names: those of one second.
+    aim_turns_max: TurnNumber,
     /// The last seat that was allowed an input longer than its share.
     last_favoured: Option<Seat>,
 }
@@ -52,10 +54,17 @@ struct Rate {
     most: u64,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Queued {
+    seq: InputSeq,
+    len: u16,
+    not_before: TurnNumber,
+}
+
 #[derive(Debug, Default)]
 struct Queue {
-    /// Each input's number and length. Their payloads lie end to end in `payloads`.
-    inputs: VecDeque<(InputSeq, u16)>,
+    /// Their payloads lie end to end in `payloads`.
+    inputs: VecDeque<Queued>,
     payloads: Vec<u8>,
     /// The highest number that the seat has had queued or in a turn.
     newest: Option<InputSeq>,
@@ -82,6 +91,7 @@ impl Inputs {
             queues: queues.collect(),
             waiting: SeatSet::EMPTY,
             rate,
+            aim_turns_max: spec.turn_hz.into(),
             last_favoured: None,
         }
     }
@@ -92,7 +102,7 @@ impl Inputs {
 
     /// The number of the seat's last input that waits for a turn.
     pub fn last_waiting(&self, seat: Seat) -> Option<InputSeq> {
-        self.queues[seat.index()].inputs.back().map(|&(seq, _)| seq)
+        self.queues[seat.index()].inputs.back().map(|input| input.seq)
     }
 
     /// The first input number for a new connection, which is clear of every earlier one's inputs.
@@ -141,7 +151,14 @@ impl Inputs {
     }
 
     /// Queues an input, unless it is too large, a repeat, numbered too high, or does not fit.
-    pub fn offer(&mut self, seat: Seat, seq: InputSeq, payload: &[u8], state: &MatchState) {
+    pub fn offer(
+        &mut self,
+        seat: Seat,
+        seq: InputSeq,
+        payload: &[u8],
+        not_before: TurnNumber,
+        state: &MatchState,
+    ) {
         let queue = &mut self.queues[seat.index()];
         if payload.len() > INPUT_BYTES_MAX
             || Some(seq) <= queue.newest
@@ -158,7 +175,8 @@ impl Inputs {
             return;
         }
         queue.dropped.take_if(|dropped| *dropped == seq);
-        queue.inputs.push_back((seq, payload.len() as u16));
+        let not_before = not_before.min(state.turns.saturating_add(self.aim_turns_max));
+        queue.inputs.push_back(Queued { seq, len: payload.len() as u16, not_before });
         queue.payloads.extend_from_slice(payload);
         queue.newest = Some(seq);
         self.waiting.insert(seat);
@@ -249,12 +267,13 @@ impl Queue {
         rate.most.min(self.credit + u64::from(turn - self.credited_at) * rate.per_turn)
     }
 
-    /// The inputs that the seat has credit for in this turn. They are at most one window, whatever the
+    /// The inputs whose turn has come, and that the seat has credit for. They are at most one window, whatever the
     /// credit. `TURN_BYTES_MAX` relies on this.
     fn due(&self, seat: Seat, rate: Rate, turn: TurnNumber) -> impl Iterator<Item = Input<'_>> {
         let mut credit = self.credit_at(rate, turn);
         let mut payloads = &self.payloads[..self.payloads.len().min(WINDOW_BYTES)];
-        self.inputs.iter().take(WINDOW_INPUTS).map_while(move |&(seq, len)| {
+        let ripe = self.inputs.iter().take_while(move |input| input.not_before <= turn);
+        ripe.take(WINDOW_INPUTS).map_while(move |&Queued { seq, len, .. }| {
             let input = Input { seat, seq, payload: payloads.split_off(..usize::from(len))? };
             credit = credit.checked_sub(rate.cost(&input))?;
             Some(input)

@@ -421,7 +421,7 @@ fn an_input_is_saved_only_once_every_report_before_it_is() {
     for turn in (10..=30_000).step_by(10) {
         table.report(1, turn, if turn == 20_000 { WRONG } else { TRUE });
     }
-    table.act(1, Action::Input { seq: 1, payload: b"zzzz" });
+    table.act(1, Action::Input { seq: 1, payload: b"zzzz", not_before: 0 });
     let is_saved = (0..20).any(|_| {
         table.run(1);
         table.turns.last().unwrap().windows(4).any(|it| it == b"zzzz")
@@ -442,7 +442,7 @@ fn a_full_window_of_reports_holds_an_input_back_for_a_second_at_most() {
         let window = WINDOW_REPORTS as u32;
         table.run_through(window);
         (0..window).for_each(|turn| table.report(1, turn, TRUE));
-        table.act(1, Action::Input { seq: 1, payload: b"zzzz" });
+        table.act(1, Action::Input { seq: 1, payload: b"zzzz", not_before: 0 });
         table.run(turn_hz.into());
         let is_saved = table.turns.iter().any(|turn| turn.windows(4).any(|it| it == b"zzzz"));
         assert!(is_saved, "at {turn_hz} turns a second");
@@ -472,7 +472,7 @@ fn a_burst_of_lies_is_flagged_within_forty_turns_of_being_saved() {
             for turn in from..turns.min(from + WINDOW_REPORTS as u32) {
                 table.report(1, turn, if turn % 2 == 1 { WRONG } else { TRUE });
             }
-            table.act(1, Action::Input { seq, payload: b"zzzz" });
+            table.act(1, Action::Input { seq, payload: b"zzzz", not_before: 0 });
             table.run(1);
             while !table.turns.last().unwrap().windows(4).any(|it| it == b"zzzz") {
                 table.run(1);

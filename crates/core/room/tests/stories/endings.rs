@@ -328,7 +328,7 @@ impl Trial {
                     self.table.act(seat, action)
                 }
                 (RIVAL, _, Reply::SendLate(action)) if was_cheat_gone => {
-                    self.table.act(seat, Action::Input { seq, payload: b"" });
+                    self.table.act(seat, Action::Input { seq, payload: b"", not_before: 0 });
                     self.table.act(seat, action)
                 }
                 (RIVAL, _, Reply::PauseThenSend(_)) if self.is_cheat_gone => {
@@ -337,7 +337,7 @@ impl Trial {
                 (RIVAL, _, Reply::FinishEarly) if self.is_cheat_lagging => {
                     self.table.act(seat, Action::Finish)
                 }
-                _ => self.table.act(seat, Action::Input { seq, payload: b"" }),
+                _ => self.table.act(seat, Action::Input { seq, payload: b"", not_before: 0 }),
             }
             self.next_seq[usize::from(seat)] = Some(seq + 1);
         }

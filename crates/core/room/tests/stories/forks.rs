@@ -528,7 +528,7 @@ fn a_replaced_player_gets_the_same_ruling_in_two_sittings_as_in_one() {
             gather(&mut table);
         }
         if is_decided {
-            table.act(0, Action::Input { seq: 1, payload: b"" });
+            table.act(0, Action::Input { seq: 1, payload: b"", not_before: 0 });
             table.run(1);
         }
         end(&mut table);

@@ -4,7 +4,7 @@ use ironfield_protocol::limits::{INPUT_BYTES_MAX, TURN_BYTES_MAX, WINDOW_INPUTS}
 use ironfield_protocol::{MatchSpec, PassGeneration, Seat};
 
 fn send(table: &mut Table, seat: u8, seq: u32, len: usize) {
-    table.act(seat, Action::Input { seq, payload: &vec![seq as u8; len] });
+    table.act(seat, Action::Input { seq, payload: &vec![seq as u8; len], not_before: 0 });
 }
 
 fn numbers(table: &Table) -> Vec<u32> {
@@ -111,7 +111,10 @@ fn a_displaced_games_standby_cannot_take_the_new_games_numbers() {
     send(&mut table, 0, first, 8);
     for (turns, expected) in [(1, &[first][..]), (150, &[first, first + 1])] {
         table.run(turns);
-        table.sequencer.act_by_standby(Seat(0), Action::Input { seq: first + 1, payload: b"copy" });
+        table.sequencer.act_by_standby(
+            Seat(0),
+            Action::Input { seq: first + 1, payload: b"copy", not_before: 0 },
+        );
         table.run(1);
         assert_eq!(numbers(&table), expected);
     }
@@ -126,7 +129,9 @@ fn the_standby_of_a_displaced_game_that_was_far_behind_cannot_take_the_new_games
     let first = table.sequencer.attach(table.now, Seat(0));
     table.sequencer.log_in(Seat(0), first);
     send(&mut table, 0, first, 8);
-    table.sequencer.act_by_standby(Seat(0), Action::Input { seq: first + 1, payload: b"copy" });
+    table
+        .sequencer
+        .act_by_standby(Seat(0), Action::Input { seq: first + 1, payload: b"copy", not_before: 0 });
     table.run(1);
     assert!(!numbers(&table).contains(&(first + 1)), "the old game's copy has landed");
 }
@@ -148,10 +153,47 @@ fn a_displaced_game_takes_no_number_from_a_new_leader_nor_while_it_stays_unaware
         table.fail_over();
         table.join(0);
         let report = Action::Report { turn: 0, hash: crate::table::TRUE.into() };
-        for copy in [report, Action::Input { seq: first + 1, payload: b"copy" }] {
+        for copy in [report, Action::Input { seq: first + 1, payload: b"copy", not_before: 0 }] {
             table.sequencer.act_by_standby(Seat(0), copy);
         }
         table.run(20);
         assert_eq!(numbers(&table), [first], " after {turns} turns");
     }
+}
+
+fn aim(table: &mut Table, seat: u8, seq: u32, not_before: u32) {
+    table.act(seat, Action::Input { seq, payload: b"aimed", not_before });
+}
+
+#[test]
+fn an_aimed_input_waits_for_its_turn_and_holds_up_only_its_own_seats_later_ones() {
+    let mut table = Table::playing(spec(2));
+    aim(&mut table, 0, 1, 4);
+    aim(&mut table, 0, 2, 2);
+    send(&mut table, 0, 3, 8);
+    send(&mut table, 1, 1, 8);
+    table.run(5);
+    aim(&mut table, 0, 4, 3);
+    table.run(1);
+    assert_eq!(table.inputs(), [(1, 1, 1), (4, 0, 1), (4, 0, 2), (4, 0, 3), (6, 0, 4)]);
+}
+
+#[test]
+fn an_aimed_input_waits_a_second_at_most() {
+    let mut table = Table::playing(spec(2));
+    aim(&mut table, 0, 1, u32::MAX);
+    table.run(20);
+    assert_eq!(table.inputs(), [(11, 0, 1)]);
+}
+
+#[test]
+fn an_aimed_input_that_a_leader_held_lands_once_in_its_turn_at_the_next() {
+    let mut table = Table::playing(spec(2));
+    aim(&mut table, 0, 1, 5);
+    table.run(2);
+    table.fail_over();
+    table.join(0);
+    aim(&mut table, 0, 1, 5);
+    table.run(8);
+    assert_eq!(table.inputs(), [(5, 0, 1)]);
 }

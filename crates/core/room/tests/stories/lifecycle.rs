@@ -131,7 +131,7 @@ fn back_after_a_drop() -> Table {
 #[test]
 fn the_input_of_a_seat_that_has_just_been_dropped_is_answered_within_two_seconds() {
     let mut table = back_after_a_drop();
-    table.act(1, Action::Input { seq: 1, payload: b"" });
+    table.act(1, Action::Input { seq: 1, payload: b"", not_before: 0 });
     table.run(15);
     assert_eq!(table.inputs().len(), 1);
 }
@@ -178,7 +178,7 @@ fn an_answer_to_a_drop_that_its_own_network_holds_up_makes_no_quitter_of_its_pla
         }
         table.join(0);
         assert!(!table.leave_after(0, played));
-        table.act(0, Action::Input { seq: 9000, payload: b"" });
+        table.act(0, Action::Input { seq: 9000, payload: b"", not_before: 0 });
         table.run(20);
         assert_eq!((table.room.phase(), table.inputs().len()), (Phase::Playing, 1));
         assert!(!story(&table).contains(&Event::Left { seat: Seat(0) }), "she is the quitter");
@@ -278,7 +278,7 @@ fn a_seat_that_owes_inputs_and_plays_on_shuts_nobody_out() {
     let mut table = prompt(MatchSpec { drop_after_s: 10, seat_bytes_per_s: 1024, ..spec(2) });
     table.vanish(0);
     table.run(130);
-    (1..=8).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
+    (1..=8).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000], not_before: 0 }));
     table.say_outcome(1, b"1 won");
     table.run(1);
     table.join(1);
@@ -324,7 +324,7 @@ fn each_connection_of_a_seat_that_is_given_up_is_told_so_even_in_a_pause() {
     table.pause().unwrap();
     table.run(5);
     let paused_at = table.room.turns();
-    table.act(1, Action::Input { seq: 0, payload: b"waits" });
+    table.act(1, Action::Input { seq: 0, payload: b"waits", not_before: 0 });
     (0..2).for_each(|seat| table.act(seat, Action::Leave));
     table.run(1);
     assert_eq!(departures(&mut table), [(0, paused_at)], "the other has an input to come");
@@ -343,11 +343,11 @@ fn each_connection_of_a_seat_that_is_given_up_is_told_so_even_in_a_pause() {
 #[test]
 fn a_leaver_is_heard_out_and_cannot_come_back() {
     let mut table = prompt(spec(3));
-    table.act(2, Action::Input { seq: 1, payload: b"gg" });
+    table.act(2, Action::Input { seq: 1, payload: b"gg", not_before: 0 });
     table.act(2, Action::Leave);
     table.run(2);
     table.join(2);
-    table.act(2, Action::Input { seq: 2, payload: b"boo" });
+    table.act(2, Action::Input { seq: 2, payload: b"boo", not_before: 0 });
     table.run(10);
     assert_eq!(table.inputs(), [(1, 2, 1)]);
     assert_eq!(table.events()[1..], [(2, Event::Left { seat: Seat(2) })]);
@@ -357,7 +357,8 @@ fn a_leaver_is_heard_out_and_cannot_come_back() {
 fn a_failover_does_not_keep_a_goodbye_and_lose_the_inputs_before_it() {
     let mut table = prompt(MatchSpec { seat_bytes_per_s: 256, ..spec(3) });
     for _ in 0..2 {
-        (1..=2).for_each(|seq| table.act(2, Action::Input { seq, payload: &[0; 600] }));
+        (1..=2)
+            .for_each(|seq| table.act(2, Action::Input { seq, payload: &[0; 600], not_before: 0 }));
         table.act(2, Action::Leave);
         table.run(1);
         table.fail_over();
@@ -373,11 +374,13 @@ fn neither_a_finish_nor_an_outcome_overtakes_the_inputs_before_it() {
     for finish in [plain, with_outcome] {
         let mut table = prompt(MatchSpec { seat_bytes_per_s: 2048, ..spec(2) });
         table.act(0, Action::Finish);
-        (1..=8).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
+        (1..=8).for_each(|seq| {
+            table.act(1, Action::Input { seq, payload: &[0; 1000], not_before: 0 })
+        });
         // The inputs that follow it do not hold it back.
         for seq in 9..40 {
             finish(&mut table);
-            table.act(1, Action::Input { seq, payload: &[0; 400] });
+            table.act(1, Action::Input { seq, payload: &[0; 400], not_before: 0 });
             table.run(1);
         }
         assert_eq!(table.room.status().end_reason, Some(EndReason::Finished));
@@ -390,7 +393,9 @@ fn a_saved_outcome_waits_for_the_inputs_before_it_to_be_sent_again() {
     for (fails_over, resent) in [(true, 8), (false, 8), (true, 0)] {
         let mut table = prompt(MatchSpec { seat_bytes_per_s: 1024, ..spec(2) });
         let say = |table: &mut Table, inputs| {
-            (1..=inputs).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
+            (1..=inputs).for_each(|seq| {
+                table.act(1, Action::Input { seq, payload: &[0; 1000], not_before: 0 })
+            });
             table.say_outcome(1, b"0 won");
         };
         table.finish_with(0, b"0 won");
@@ -419,7 +424,7 @@ fn no_seat_shuts_its_rival_out_and_plays_on_by_taking_back_its_finish() {
     table.join(0);
     for seq in 1..10 {
         table.join(1);
-        table.act(1, Action::Input { seq, payload: b"" });
+        table.act(1, Action::Input { seq, payload: b"", not_before: 0 });
         table.act(1, Action::Finish);
         table.run(1);
     }
@@ -435,11 +440,15 @@ fn a_paused_match_ends_once_every_seat_has_left_and_their_inputs_are_in() {
         let mut table = prompt(MatchSpec { seat_bytes_per_s: 2048, ..spec(2) });
         pause(&mut table);
         table.run(5);
-        (1..=inputs).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
+        (1..=inputs).for_each(|seq| {
+            table.act(1, Action::Input { seq, payload: &[0; 1000], not_before: 0 })
+        });
         (0..2).for_each(|seat| table.act(seat, Action::Leave));
         // It reconnects, and sends everything again.
         table.join(1);
-        (1..=inputs).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
+        (1..=inputs).for_each(|seq| {
+            table.act(1, Action::Input { seq, payload: &[0; 1000], not_before: 0 })
+        });
         table.act(1, Action::Leave);
         table.run(30);
         assert!(table.room.is_ended());
@@ -475,7 +484,7 @@ fn a_pause_and_its_end_take_everyone() {
     table.run(10);
     table.act(2, Action::WantPause(true));
     table.run(10);
-    table.act(0, Action::Input { seq: 1, payload: b"later" });
+    table.act(0, Action::Input { seq: 1, payload: b"later", not_before: 0 });
     (0..2).for_each(|seat| table.act(seat, Action::WantPause(false)));
     table.run(10);
     table.act(2, Action::WantPause(false));
@@ -523,10 +532,10 @@ fn the_pause_limit_holds_across_failovers_and_is_for_the_whole_match() {
 #[test]
 fn the_last_turn_has_the_final_hashes_of_those_who_answered() {
     let mut table = prompt(spec(3));
-    table.act(0, Action::Input { seq: 1, payload: b"in time" });
+    table.act(0, Action::Input { seq: 1, payload: b"in time", not_before: 0 });
     table.sequencer.request_end();
     table.run(1);
-    table.act(0, Action::Input { seq: 2, payload: b"too late" });
+    table.act(0, Action::Input { seq: 2, payload: b"too late", not_before: 0 });
     table.report(1, 1, TRUE);
     table.run(1);
     table.fail_over();
@@ -616,7 +625,7 @@ fn an_early_outcome_is_saved_at_once_but_its_seat_is_done_only_when_it_says_so_a
             table.fail_over();
             table.seat_everyone();
         }
-        table.act(1, Action::Input { seq: 5000, payload: b"held back" });
+        table.act(1, Action::Input { seq: 5000, payload: b"held back", not_before: 0 });
         if says_so_again {
             table.say_outcome(1, b"0 won");
         }
@@ -632,7 +641,9 @@ fn a_rival_that_is_back_overtakes_a_leave_even_with_a_leave_of_its_own() {
         let mut table = back_after_a_drop();
         let played = table.room.turns();
         table.run(15);
-        (1..=padding).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
+        (1..=padding).for_each(|seq| {
+            table.act(1, Action::Input { seq, payload: &[0; 1000], not_before: 0 })
+        });
         table.act(1, Action::Leave);
         assert!(!table.leave_after(0, played), "she is the quitter, or he is none");
     }

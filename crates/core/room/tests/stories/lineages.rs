@@ -200,7 +200,7 @@ impl Lineage {
             }
             7 => self.table.act(seat, Action::WantPause(self.rng.bool())),
             _ => {
-                self.table.act(seat, Action::Input { seq, payload: b"move" });
+                self.table.act(seat, Action::Input { seq, payload: b"move", not_before: 0 });
                 self.next_input[at] = Some(seq + 1);
             }
         }

@@ -16,7 +16,7 @@ fn reissue(seat: u8, generation: u32, player: &str) -> Order {
 }
 
 fn input(seq: u32) -> Action<'static> {
-    Action::Input { seq, payload: b"move" }
+    Action::Input { seq, payload: b"move", not_before: 0 }
 }
 
 /// A duel whose players report their hashes, and that waits this long for one who does not.
@@ -92,7 +92,9 @@ fn no_seat_plays_through_an_officials_pause_by_taking_back_its_finish() {
         let mut table = duel(0);
         table.pause().unwrap();
         table.run(1);
-        (1..=60).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
+        (1..=60).for_each(|seq| {
+            table.act(1, Action::Input { seq, payload: &[0; 1000], not_before: 0 })
+        });
         [0, 1].into_iter().for_each(|seat| table.act(seat, Action::Finish));
         table.run(1);
         if fails_over {
@@ -175,7 +177,9 @@ fn a_removed_seat_leaves_without_its_waiting_inputs_or_its_outcome() {
     table.act(2, input(1));
     table.finish_with(2, b"2 won");
     table.order(remove(2)).unwrap();
-    table.sequencer.act_by_standby(Seat(2), Action::Input { seq: 1, payload: b"move" });
+    table
+        .sequencer
+        .act_by_standby(Seat(2), Action::Input { seq: 1, payload: b"move", not_before: 0 });
     table.run(1);
     table.order(remove(2)).unwrap();
     assert_eq!(

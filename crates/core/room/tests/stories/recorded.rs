@@ -9,7 +9,7 @@ use ironfield_protocol::{Link, MatchSpec, PassGeneration, Seat, SeatSet};
 /// The turns of a match that had one input and was ended after turn 1,300.
 fn log() -> Vec<Vec<u8>> {
     let mut table = Table::playing(spec(3));
-    table.act(0, Action::Input { seq: 5000, payload: b"old" });
+    table.act(0, Action::Input { seq: 5000, payload: b"old", not_before: 0 });
     table.run_through(1300);
     table.sequencer.request_end();
     table.run(30);
@@ -28,7 +28,8 @@ fn resumed() -> Table {
 fn a_recorded_match_plays_on_with_its_input_numbers() {
     let mut table = resumed();
     table.seat_everyone();
-    (5000..=5001).for_each(|seq| table.act(0, Action::Input { seq, payload: b"new" }));
+    (5000..=5001)
+        .for_each(|seq| table.act(0, Action::Input { seq, payload: b"new", not_before: 0 }));
     table.run(1);
     assert_eq!(table.inputs(), [(1301, 0, 5001)]);
 }

@@ -148,7 +148,7 @@ fn outgrow(payloads: [usize; 2]) -> Table {
     let mut bytes = 0;
     for seq in 1.. {
         for (seat, len) in (0..).zip(payloads) {
-            table.act(seat, Action::Input { seq, payload: &vec![0; len] });
+            table.act(seat, Action::Input { seq, payload: &vec![0; len], not_before: 0 });
         }
         table.run(1);
         bytes += table.turns.last().unwrap().len() as u64;

@@ -72,7 +72,10 @@ impl Story {
             3..6 => table.vanish(seat),
             6..9 => {
                 for _ in 0..32 * self.rng.u32(..2) {
-                    table.act(seat, Action::Input { seq: *next_input, payload: &[0; 1000] });
+                    table.act(
+                        seat,
+                        Action::Input { seq: *next_input, payload: &[0; 1000], not_before: 0 },
+                    );
                     *next_input += 1;
                 }
                 table

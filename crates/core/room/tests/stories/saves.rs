@@ -197,10 +197,10 @@ fn suspended(count: u8) -> Table {
 fn a_suspension_archives_the_last_turns_snapshot_and_only_then_ends_the_match() {
     let mut table = with_snapshot(2, &SMALL[0]);
     table.is_archive_down = true;
-    table.act(0, Action::Input { seq: 0, payload: b"in time" });
+    table.act(0, Action::Input { seq: 0, payload: b"in time", not_before: 0 });
     suspend(&mut table).unwrap();
     vouch(&mut table, 0..2, &SMALL[0]);
-    table.act(0, Action::Input { seq: 1, payload: b"too late" });
+    table.act(0, Action::Input { seq: 1, payload: b"too late", not_before: 0 });
     (0..2).for_each(|seat| table.act(seat, Action::Finish));
     let began = table.now;
     upload_until(&mut table, &SMALL[1], |_, _| 2000, |it| (it.now - began).as_secs() > 60);

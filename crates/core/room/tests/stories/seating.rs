@@ -270,14 +270,14 @@ fn a_newcomer_inherits_no_request_and_no_waiting_input() {
     table.act(1, Action::Finish);
     table.pause().unwrap();
     table.run(1);
-    table.act(1, Action::Input { seq: 1, payload: b"sell everything" });
+    table.act(1, Action::Input { seq: 1, payload: b"sell everything", not_before: 0 });
     remove(&mut table, 1);
     assign(&mut table, 1, "cat").unwrap();
     table.resume().unwrap();
     table.run(20);
     assert_eq!(table.room.status().seats[1].presence, Presence::Expected);
     let seq = table.sequencer.attach(table.now, Seat(1));
-    table.act(1, Action::Input { seq, payload: b"build" });
+    table.act(1, Action::Input { seq, payload: b"build", not_before: 0 });
     table.run(1);
     table.act(0, Action::Finish);
     table.run(5);
@@ -329,7 +329,7 @@ fn announcements_and_inputs_share_a_turn_without_overfilling_it() {
     let taken = (0..).take_while(|&key| table.order(input(key, &[7; 1024])).is_ok()).count();
     assert_eq!((taken, table.order(input(999, b""))), (250, Err(OrderError::TurnFull)));
     for (seat, seq) in (0..8).flat_map(|seat| (1..=30).map(move |seq| (seat, seq))) {
-        table.act(seat, Action::Input { seq, payload: &[1; 1024] });
+        table.act(seat, Action::Input { seq, payload: &[1; 1024], not_before: 0 });
     }
     table.run(2);
     assert!(table.turns.iter().all(|turn| turn.len() < TURN_BYTES_MAX - 45_000));
@@ -342,7 +342,7 @@ fn waste_numbers(table: &mut Table) -> Result<(), OrderError> {
     let first = table.sequencer.attach(table.now, Seat(1));
     let last = table.room.pass_generation(Seat(1)).last_input();
     for seq in (0..32).map(|bit| first.saturating_add(1 << bit).min(last)) {
-        table.act(1, Action::Input { seq, payload: b"" });
+        table.act(1, Action::Input { seq, payload: b"", not_before: 0 });
     }
     table.run(1);
     assert!(Turn::parse(table.turns.last().unwrap()).unwrap().inputs().count() > 16);
@@ -359,7 +359,8 @@ fn a_cheat_cannot_close_a_seat_by_skipping_its_input_numbers() {
 #[test]
 fn a_seat_whose_numbers_are_used_up_is_not_assigned() {
     let mut table = playing(&["ann", "thief"]);
-    table.act(1, Action::Input { seq: PassGeneration(0).last_input(), payload: b"" });
+    table
+        .act(1, Action::Input { seq: PassGeneration(0).last_input(), payload: b"", not_before: 0 });
     table.run(1);
     leave(&mut table, 1);
     let refusal = (0..2000).find_map(|_| waste_numbers(&mut table).err());
@@ -780,7 +781,9 @@ fn a_seat_that_a_held_goodbye_keeps_out_is_no_no_show() {
         come(&mut table, 1);
         table.order(Order::Start).unwrap();
         table.run(1);
-        (1..=32).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
+        (1..=32).for_each(|seq| {
+            table.act(1, Action::Input { seq, payload: &[0; 1000], not_before: 0 })
+        });
         table.act(1, goodbye);
         table.run(7);
         come(&mut table, 0);

@@ -10,7 +10,7 @@ use ironfield_protocol::{MatchSpec, Seat, SeatSet, TurnNumber};
 use std::ops::Range;
 
 fn input(table: &mut Table, seat: u8, seq: u32, len: usize) {
-    table.act(seat, Action::Input { seq, payload: &vec![0; len] });
+    table.act(seat, Action::Input { seq, payload: &vec![0; len], not_before: 0 });
 }
 
 fn want_pause(table: &mut Table, seats: Range<u8>, wants: bool) -> Phase {

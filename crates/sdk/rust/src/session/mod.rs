@@ -4,6 +4,7 @@
 //! uses the standby connection, `viewer` watches a broadcast, and `play` faces the game.
 
 mod failover;
+mod guess;
 #[cfg(feature = "test-hooks")]
 mod hooks;
 mod parts;
@@ -23,6 +24,7 @@ use crate::jitter::Jitter;
 use crate::outbox::Outbox;
 use crate::output::{ConnId, Effect, Output};
 use crate::playback::Playback;
+use crate::prediction::Predictor;
 use crate::route::Route;
 use crate::saved_states::SavedStates;
 use crate::standby::Standby;
@@ -47,7 +49,7 @@ pub struct Config {
     /// can use the same one.
     pub seed: u64,
     /// Whether to delay turns slightly on a jittery connection, so that they are played at an even
-    /// pace. The default is true.
+    /// pace. The default is true. A player that predicts has no use for that, and is never delayed.
     pub jitter_buffer: bool,
     /// Whether to play every turn from the start instead of loading a snapshot.
     // It gives the game every turn, and trusts no other player's snapshot. Off by default, since a
@@ -149,6 +151,8 @@ pub struct Session {
     outbox: Outbox,
     playback: Playback,
     jitter: Jitter,
+    /// Made by the game's first call of `next_guess`.
+    predictor: Option<Box<Predictor>>,
     saved_states: SavedStates,
     uploads: Uploads,
     signals: signals::Signals,
@@ -199,6 +203,7 @@ impl Session {
             outbox: Outbox::new(),
             playback: Playback::default(),
             jitter: Jitter::default(),
+            predictor: None,
             saved_states: SavedStates::default(),
             uploads: Uploads::default(),
             signals: Default::default(),

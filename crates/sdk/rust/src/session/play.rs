@@ -45,7 +45,11 @@ impl Session {
                 self.out.notify(Notice::Ended);
             }
         }
-        self.playback.next(now, self.spec.as_ref()?, self.seat)
+        let request = self.playback.next(now, self.spec.as_ref()?, self.seat)?;
+        if let Some(predictor) = &mut self.predictor {
+            predictor.follow(&request, self.seat);
+        }
+        Some(request)
     }
 
     /// When `next_request` should next be called, unless bytes arrive first.
@@ -182,7 +186,11 @@ impl Session {
         if !self.has_joined {
             return Err(SendError::NotJoined);
         }
-        let seq = self.outbox.push_input(payload)?;
+        let not_before = self.aim(now);
+        let seq = self.outbox.push_input(payload, not_before)?;
+        if let Some(predictor) = &mut self.predictor {
+            predictor.sent(seq, payload, not_before);
+        }
         self.flush(now);
         Ok(seq)
     }

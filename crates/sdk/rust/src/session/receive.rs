@@ -372,7 +372,11 @@ impl Session {
         let mut release = now;
         if let Some(spec) = self.spec.as_ref().filter(|_| live) {
             let even = self.jitter.release(now, spec.period());
-            release = if self.config.jitter_buffer { even } else { now };
+            match self.predictor.as_mut().filter(|_| self.seat.is_some()) {
+                Some(predictor) => predictor.arrived(now, turn, spec.period()),
+                None if self.config.jitter_buffer => release = even,
+                None => {}
+            }
             self.hedge.new_turn(now, spec.period());
             self.route.progressed(now, self.hedge.turn_due(), self.jitter.mean);
         }

@@ -61,7 +61,10 @@ fn reports_beyond_the_window_wait_for_a_receipt_and_no_input_overtakes_them() {
     assert_eq!(rig.conns[0].reported_turns().len(), 8192);
     rig.say(0, ServerMessage::Receipt { reports: 1000 });
     assert!(rig.conns[0].reported_turns().into_iter().eq(0..9000));
-    assert_eq!(rig.conns[0].actions().last(), Some(&Action::Input { seq, payload: b"a" }));
+    assert_eq!(
+        rig.conns[0].actions().last(),
+        Some(&Action::Input { seq, payload: b"a", not_before: 0 })
+    );
 }
 
 #[test]

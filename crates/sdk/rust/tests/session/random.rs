@@ -110,7 +110,7 @@ impl Scene {
             match frame::decode(body.unwrap()).unwrap() {
                 ClientMessage::Hello { ticket, start, .. } => self.greet(conn, ticket, start),
                 _ if self.room.holder != Some(conn) => {}
-                ClientMessage::Act(Action::Input { seq, payload }) => {
+                ClientMessage::Act(Action::Input { seq, payload, .. }) => {
                     assert_eq!(self.sent[&seq], occupancy, "an old input, in seed {seed}");
                     if seq > self.room.last_seq && !self.room.is_leaving {
                         self.room.waiting.push((seq, payload.into()));

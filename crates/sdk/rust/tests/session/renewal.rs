@@ -91,7 +91,8 @@ fn inputs_and_goodbyes_go_again_under_a_new_pass_only_in_the_same_occupancy() {
         rig.close(&[], events);
         welcome(&mut rig);
         rig.deliver(1, 1);
-        let acts = [Action::Input { seq, payload: b"a" }, Action::Finish, Action::Leave];
+        let acts =
+            [Action::Input { seq, payload: b"a", not_before: 0 }, Action::Finish, Action::Leave];
         for it in acts.map(ClientMessage::Act).into_iter().chain([ClientMessage::Outcome(b"won")]) {
             assert_eq!(
                 rig.conns[1].messages().contains(&it),

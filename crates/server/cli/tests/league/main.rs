@@ -67,6 +67,21 @@ fn the_smoke_workload_holds_with_a_kill_and_with_a_pause() {
 }
 
 #[test]
+fn players_who_predict_on_a_lossy_path_stay_in_sync_through_a_hosts_death() {
+    let out = tempdir().unwrap();
+    let arguments = "workloads/predict.toml --set duration_s=12 --set matches.0.count=3 --set matches.0.turn_hz=30 \
+        --set fault=[{at_s=4,target=\"busiest\",kind=\"kill\"}] --set expect={}";
+    play(league(arguments, out.path()), out.path(), "P2,P3,P4,P5,P6", &[]);
+    let report = report(out.path());
+    assert_eq!(report["chains"]["clients_compared"], 12);
+    assert_eq!(report["inputs_delivered"], report["inputs_offered"]);
+    assert!(
+        report["command_p99_ms"].is_null() && report["aimed_command_p99_ms"].as_f64() > Some(80.0)
+    );
+    assert!(report["key_to_frame_p50_ms"].is_number() && report["misplaced_share"].is_number());
+}
+
+#[test]
 fn spectators_replays_cheats_and_failing_services_work_together() {
     let out = tempdir().unwrap();
     let etcd = expect_exit(0, Command::new(root().join("scripts/tool")).arg("etcd").output());

@@ -113,7 +113,7 @@ impl Leader {
                 page.for_each(|turn| frame::put_bytes(&mut turns, turn));
                 self.say(connection, &ToEdge::Page { feed, from, turns: &turns });
             }
-            ToHost::Act { seat, action: Action::Input { seq, payload }, .. } => {
+            ToHost::Act { seat, action: Action::Input { seq, payload, .. }, .. } => {
                 self.save(|turn| turn.input(Input { seat, seq, payload }));
             }
             ToHost::Act { action: Action::Finish, .. } => {

@@ -79,7 +79,7 @@ impl Site {
     fn slow_reader_gets_the_whole_match(&self, peer: Peer) {
         let mut slow = self.player(peer, 0, 0);
         let mut brisk = self.player(self.tcp(), 1, OLD_TURNS);
-        slow.say(&ClientMessage::Act(Action::Input { seq: 1, payload: b"move" }));
+        slow.say(&ClientMessage::Act(Action::Input { seq: 1, payload: b"move", not_before: 0 }));
         assert_eq!(brisk.get(), Got::Turn(OLD_TURNS));
         slow.say(&ClientMessage::Act(Action::Finish));
         assert_eq!(brisk.get(), Got::Turn(OLD_TURNS + 1));
@@ -279,7 +279,7 @@ fn a_hello_from_a_caller_that_has_hung_up_takes_nobodys_seat() {
     site.join(peer, site.host.match_id(), Grant::Seat(Seat(0)), OLD_TURNS);
     drop(caller);
     until("it is gone", || site.edge.stats().unauthenticated == 0);
-    player.say(&ClientMessage::Act(Action::Input { seq: 1, payload: b"move" }));
+    player.say(&ClientMessage::Act(Action::Input { seq: 1, payload: b"move", not_before: 0 }));
     assert_eq!(player.get(), Got::Turn(OLD_TURNS));
 }
 
@@ -296,7 +296,7 @@ fn the_last_words_of_a_player_whose_socket_is_full_are_heard() {
         let mut stayer = site.player(site.tcp(), 1, OLD_TURNS);
         // This gives its socket time to fill. A busy machine can only make the test weaker.
         std::thread::sleep(Duration::from_millis(500));
-        let inputs = (1..=12).map(|seq| Action::Input { seq, payload: &[7; 1000] });
+        let inputs = (1..=12).map(|seq| Action::Input { seq, payload: &[7; 1000], not_before: 0 });
         leaver.say_all(&Vec::from_iter(inputs.chain([Action::Finish]).map(ClientMessage::Act)));
         drop(leaver);
         (OLD_TURNS..=OLD_TURNS + 12).for_each(|turn| assert_eq!(stayer.get(), Got::Turn(turn)));

@@ -1,14 +1,15 @@
 //! A bot is one player or spectator, with its own socket, SDK session and copy of the game.
 //!
 //! `step` is its event loop and `play` is its game loop. `sender` sends its inputs, `timings`
-//! measures its waits, `checker` verifies its turns, `adversary` makes it misbehave, and `record`
-//! writes its lines of the history.
+//! measures its waits, `checker` verifies its turns, `adversary` makes it misbehave, `screen` makes it predict,
+//! and `record` writes its lines of the history.
 
 mod adversary;
 mod checker;
 mod env;
 mod play;
 mod record;
+mod screen;
 mod sender;
 mod step;
 pub mod timings;
@@ -46,6 +47,7 @@ pub struct Bot {
     visit: Option<Visit>,
     incarnation: u32,
     world: Option<World>,
+    screen: Option<Box<screen::Screen>>,
     sender: Option<InputSender>,
     timings: Timings,
     checker: TurnChecker,
@@ -76,11 +78,16 @@ impl Bot {
             trace: recorder.is_some(),
         };
         let roams = seat.is_some() && config.standby && pass.edges.len() > 1;
+        let mut timings = Timings::new(&match_plan, id, seat, adversary.is_none(), roams);
+        timings.predicts = context.plan.workload.matches[match_plan.population].predict
+            && seat.is_some()
+            && adversary.is_none();
         Bot {
             sockets: Sockets::new(token),
             session: Session::new(now, pass, config),
             sender: seat.map(|seat| InputSender::new(&match_plan, seat, incarnation, context)),
-            timings: Timings::new(&match_plan, id, seat, adversary.is_none(), roams),
+            screen: timings.predicts.then(Box::default),
+            timings,
             checker: TurnChecker::new(&match_plan, seat, incarnation, context),
             world: None,
             caught_up: false,

@@ -61,6 +61,7 @@ impl Bot {
             self.go_live(now, env);
         }
         self.timings.turn(now, number, env);
+        self.draw(now, turn, env);
         for item in turn.items() {
             let checked = match item {
                 Item::Input(input) => {

@@ -126,6 +126,11 @@ impl InputSender {
         true
     }
 
+    /// When an input that is in no turn yet was intended to be sent.
+    pub fn intended_at(&self, seq: InputSeq) -> Option<Time> {
+        self.waiting.iter().find(|sent| sent.seq == seq).map(|sent| sent.intended_at)
+    }
+
     pub fn wakes_at(&self, now: Time, context: &ShardContext) -> Time {
         match self.intended_at {
             at if at > context.window.end() => Time::NEVER,

@@ -23,6 +23,11 @@ impl Bot {
     /// game.
     pub fn step(&mut self, requests_max: usize, env: &mut BotEnv) -> Next {
         let mut now = clock::now();
+        if let Some(screen) = self.screen.as_mut().filter(|_| self.caught_up)
+            && !screen.begins_frame(now)
+        {
+            return Next::At(screen.next_frame);
+        }
         if let Some(adversary) = &mut self.adversary
             && adversary.act(now, &mut self.session, self.sender.as_mut(), env.context)
         {
@@ -34,6 +39,9 @@ impl Bot {
         now = self.exchange(now, env.dialer);
         self.handle_notices(now, env);
         let finished = self.play(now, requests_max, env);
+        if finished {
+            self.guess(now, env);
+        }
         self.handle_notices(now, env);
         if self.session.has_effects() {
             now = self.exchange(clock::now(), env.dialer);
@@ -117,8 +125,10 @@ impl Bot {
     fn wakes_at(&self, now: Time, context: &ShardContext) -> Time {
         let sends_at =
             self.sender.as_ref().map_or(Time::NEVER, |sender| sender.wakes_at(now, context));
+        let draws_at =
+            self.screen.as_ref().filter(|_| self.caught_up).map_or(Time::NEVER, |it| it.next_frame);
         let acts_at = self.adversary.as_ref().map_or(Time::NEVER, |it| it.wakes_at(now));
-        self.sockets.deadline(&self.session).min(sends_at).min(acts_at)
+        self.sockets.deadline(&self.session).min(sends_at).min(acts_at).min(draws_at)
     }
 
     /// Returns whether the run is over for this bot, so that its next step will close its sockets.

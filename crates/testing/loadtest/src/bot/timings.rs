@@ -46,6 +46,7 @@ pub struct Timings {
     interrupted: bool,
     disruption_until: Time,
     snapshot_age: Option<u32>,
+    pub predicts: bool,
 }
 
 impl Timings {
@@ -81,6 +82,7 @@ impl Timings {
             interrupted: false,
             disruption_until: Time::ZERO,
             snapshot_age: None,
+            predicts: false,
         }
     }
 
@@ -177,6 +179,9 @@ impl Timings {
         let at_ms = context.window.run_ms(intended_at);
         counts.inputs_offered += 1;
         counts.inputs_delivered += u64::from(landed_at.is_some());
+        if self.predicts {
+            return counts.aimed_commands.record(wait);
+        }
         counts.commands.record(wait);
         self.log.commands.record(at_ms, wait, tenths_of_ms(self.period));
         // The report reads only the high quantiles of each second, so short waits share one bucket.

@@ -8,6 +8,7 @@ pub mod disk;
 mod launch;
 mod markers;
 mod node;
+mod players_path;
 mod ports;
 mod stalls;
 mod store;
@@ -27,6 +28,7 @@ use anyhow::{Context, Result, bail};
 use delay_line::DelayLine;
 use ironfield_protocol::NodeId;
 use ironfield_server_net::{Keys, faults, keys};
+use players_path::PathToEdge;
 use std::process::Command;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -44,6 +46,7 @@ pub struct Cluster {
     access: Access,
     markers: Markers,
     _delay_lines: Vec<DelayLine>,
+    _players_paths: Vec<PathToEdge>,
     _ports: Ports,
     /// The folder of the fault sockets. It is not under `launch.dir`, because a socket's path may
     /// have only about 100 bytes.
@@ -64,10 +67,13 @@ impl Cluster {
         let urls = nodes.iter().filter(|it| it.role == Role::Host).map(|it| it.api.clone());
         let one_way = Duration::from_millis(launch.shape.round_trip_ms.into()) / 2;
         let open = |it: &Node| Some(DelayLine::open(it.delay_line?, it.peer_address, one_way));
+        let lay =
+            |it: &Node| Some(PathToEdge::open(it.players_path?, it.edge, launch.shape.players?));
         let store_log = launch.dir.join("logs/store.log");
         let cluster = Cluster {
             store: Store::new(&launch.binary, &launch.dir, ports.claim()?, store_log),
             _delay_lines: nodes.iter().filter_map(open).collect::<Result<_, _>>()?,
+            _players_paths: nodes.iter().filter_map(lay).collect::<Result<_, _>>()?,
             access: Access { urls: urls.collect(), key, trust_pem },
             processes: nodes.iter().map(|_| Mutex::default()).collect(),
             nodes,

@@ -34,6 +34,8 @@ pub struct Node {
     pub delay_line: Option<SocketAddr>,
     /// Where clients connect, with the cluster's transport.
     pub edge: SocketAddr,
+    /// Where they reach `edge`, if they are to seem far away.
+    pub players_path: Option<SocketAddr>,
     pub for_browsers: Option<SocketAddr>,
     pub data: PathBuf,
     pub log: PathBuf,
@@ -63,6 +65,7 @@ pub fn lay_out(launch: &Launch, ports: &mut Ports, sockets: &Path) -> Result<Vec
             peer_address: ports.claim()?,
             delay_line: is_far.then(|| ports.claim()).transpose()?,
             edge: ports.claim()?,
+            players_path: shape.players.map(|_| ports.claim()).transpose()?,
             for_browsers: launch.browsers.then(|| ports.claim()).transpose()?,
             data: launch.dir.join("data").join(&name),
             log: launch.dir.join("logs").join(format!("{name}.log")),
@@ -105,7 +108,9 @@ impl Node {
         launch.cores_of(self.machine)?.iter().for_each(|cores| cores.confine(&mut command));
         command.arg(format!("--threads={}", launch.shape.threads));
         command.arg(format!("--{}={}", word(launch.shape.transport), self.edge));
-        if launch.shape.transport == Transport::Udp {
+        if let Some(address) = self.players_path {
+            command.arg(format!("--advertise-udp={address}"));
+        } else if launch.shape.transport == Transport::Udp {
             // The SDK falls back to TLS where datagrams do not get through.
             command.arg(format!("--tls={}", self.edge));
         }

@@ -156,7 +156,7 @@ fn assignments(
         ramp: Ramp { from_ns: clock.origin_ns, length, start_timeout_s: START_TIMEOUT_S },
         threads: 1,
         tick: run.tick,
-        added_delay_ms: 0,
+        added_delay_ms: run.workload.cluster.players.map_or(0, |it| it.round_trip_ms[1].into()),
         history: run.out.join(format!("history/bots-{index}.jsonl")),
         history_files: shards + 1,
         clock: clock.clone(),

@@ -109,6 +109,7 @@ impl<'a> Scope<'a> {
             .filter_map(|it| it.slots_closed);
         let mut joins = Histogram::default();
         counts.seconds.iter().for_each(|second| joins.add(&second.joins));
+        let aimed = counts.inputs_on_target + counts.inputs_misplaced;
         Metrics {
             violations: counts.violations.count,
             matches: most_at_once(match_spans(clients.iter().copied())),
@@ -118,6 +119,11 @@ impl<'a> Scope<'a> {
             command_p50_ms: counts.commands.quantile_ms(0.5),
             command_p99_ms: counts.commands.quantile_ms(0.99),
             command_p999_ms: counts.commands.quantile_ms(0.999),
+            aimed_command_p99_ms: counts.aimed_commands.quantile_ms(0.99),
+            key_to_frame_p50_ms: counts.keys.quantile_ms(0.5),
+            key_to_frame_p99_ms: counts.keys.quantile_ms(0.99),
+            misplaced_share: (aimed > 0).then(|| counts.inputs_misplaced as f64 / aimed as f64),
+            turns_ahead_p50: counts.turns_ahead.quantile(0.5),
             smooth_share: smooth_share(clients.iter().copied()),
             slots_closed_min: paces.reduce(f64::min).map(round_down),
             inputs_offered: counts.inputs_offered,

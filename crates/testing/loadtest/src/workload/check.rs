@@ -1,7 +1,7 @@
 //! Validates what a workload's types cannot express: ranges, references between blocks, and
 //! combinations of keys.
 
-use super::schema::{Fault, FaultKind, Inputs, Population, Target, Workload};
+use super::schema::{Fault, FaultKind, Inputs, Population, Target, Transport, Workload};
 use crate::metrics::Metrics;
 use anyhow::{Context, Result, ensure};
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, SEATS_MAX, SEATS_MIN, TURN_HZ_MAX};
@@ -15,6 +15,14 @@ pub fn check(workload: &Workload) -> Result<()> {
     within("cluster.hosts", workload.cluster.hosts as f64, 3.0, 200.0)?;
     within("cluster.zones", workload.cluster.zones as usize, 0, workload.cluster.hosts)?;
     within("cluster.threads", workload.cluster.threads as f64, 1.0, 256.0)?;
+    if let Some(path) = workload.cluster.players {
+        ensure!(
+            workload.cluster.transport == Transport::Udp,
+            "cluster.players needs the transport \"udp\""
+        );
+        pair("cluster.players.round_trip_ms", path.round_trip_ms, 0, 2000)?;
+        within("cluster.players.loss_percent", path.loss_percent, 0.0, 50.0)?;
+    }
     ensure!(workload.matches.iter().any(|it| it.count > 0), "it needs some [[matches]]");
     for (index, it) in workload.matches.iter().enumerate() {
         ensure!(!it.name.is_empty(), "[[matches]] needs a name");

@@ -36,6 +36,18 @@ pub struct Shape {
     pub transport: Transport,
     /// Whether players keep a standby connection, as the SDKs do by default.
     pub standby: bool,
+    /// The path between the clients and every edge, if it is to be longer than this machine's.
+    pub players: Option<PlayersPath>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PlayersPath {
+    /// Each packet takes half of a time between these two.
+    pub round_trip_ms: [u16; 2],
+    /// The share of packets that are lost, in each direction.
+    #[serde(default)]
+    pub loss_percent: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +78,8 @@ pub struct Population {
     pub inputs: Inputs,
     pub snapshot_bytes: [u32; 2],
     pub spectator_delay_turns: u32,
+    /// Whether its honest players draw 60 frames a second, and predict.
+    pub predict: bool,
 }
 
 /// How players send inputs. A workload gives either `per_s` and `bytes`, or `trace` and `speed`.
@@ -222,6 +236,7 @@ impl Default for Shape {
             cores_per_machine: 0,
             transport: Transport::Tcp,
             standby: true,
+            players: None,
         }
     }
 }
@@ -241,6 +256,7 @@ impl Default for Population {
             inputs: Inputs::default(),
             snapshot_bytes: [20_000, 200_000],
             spectator_delay_turns: 0,
+            predict: false,
         }
     }
 }
