@@ -48,7 +48,6 @@ fn under_two_inputs_in_a_hundred_are_misplaced_on_a_lossy_path_whose_leader_dies
             cell.faults = vec![fault(30_000 + 7 * step, Fault::PowerLoss, LEADER, 5000)];
         });
         let (on_target, misplaced) = (tally.get(ON_TARGET), tally.get(MISPLACED));
-        println!("{misplaced} beside {on_target} at {turn_hz} Hz");
         assert!(
             on_target > 1500 && misplaced * 50 < on_target,
             "{misplaced} beside {on_target} at {turn_hz} Hz"

@@ -61,7 +61,9 @@ impl Bot {
             self.go_live(now, env);
         }
         self.timings.turn(now, number, env);
-        self.draw(now, turn, env);
+        if let Some(screen) = &mut self.screen {
+            screen.draw(now, turn, self.seat, self.sender.as_ref(), env);
+        }
         for item in turn.items() {
             let checked = match item {
                 Item::Input(input) => {

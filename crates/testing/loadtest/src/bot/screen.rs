@@ -1,11 +1,12 @@
 //! What a predicting player sees: its frames, its shown world, and how long a key takes to appear there.
 
-use super::{Bot, BotEnv};
+use super::env::BotEnv;
+use super::sender::InputSender;
 use crate::histogram::tenths_of_ms;
-use ironfield_client::{Guess, PredictionStats};
+use ironfield_client::{Guess, PredictionStats, Session};
 use ironfield_demo_game::World;
 use ironfield_protocol::turn::Turn;
-use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};
+use ironfield_protocol::{InputSeq, Seat, StateHash, Time, TurnNumber};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -31,29 +32,28 @@ impl Screen {
         }
         is_due
     }
-}
 
-impl Bot {
     /// Brings the shown world up to date, and checks it against the saved one.
-    pub(super) fn guess(&mut self, now: Time, env: &mut BotEnv) {
-        while self.screen.is_some()
-            && let Some(guess) = self.session.next_guess(now)
-        {
-            let Some(screen) = &mut self.screen else { return };
-            match &guess {
-                Guess::RollBack => {
-                    (screen.world, screen.hashes) = (self.world.clone(), VecDeque::new())
+    pub fn guess(
+        &mut self,
+        now: Time,
+        session: &mut Session,
+        saved: Option<&World>,
+        sender: Option<&InputSender>,
+        env: &mut BotEnv,
+    ) -> Result<(), String> {
+        while let Some(guess) = session.next_guess(now) {
+            match guess {
+                Guess::RollBack => (self.world, self.hashes) = (saved.cloned(), VecDeque::new()),
+                Guess::Play(guess) => {
+                    self.world.iter_mut().for_each(|world| world.step(&guess.turn()));
+                    self.draw(now, &guess.turn(), session.seat(), sender, env);
                 }
-                Guess::Play(guess) => screen.world.iter_mut().for_each(|it| it.step(&guess.turn())),
             }
-            screen.hashes.extend(screen.world.as_ref().map(|it| (it.turns(), it.hash())));
-            if let Guess::Play(guess) = guess {
-                self.draw(now, &guess.turn(), env);
-            }
+            self.hashes.extend(self.world.as_ref().map(|it| (it.turns(), it.hash())));
         }
-        let (Some(screen), Some(saved)) = (&mut self.screen, &self.world) else { return };
-        let stats = self.session.prediction_stats();
-        let before = std::mem::replace(&mut screen.counted, stats);
+        let stats = session.prediction_stats();
+        let before = std::mem::replace(&mut self.counted, stats);
         if env.context.window.measures(now) {
             env.counts.inputs_on_target +=
                 u64::from(stats.inputs_on_target - before.inputs_on_target);
@@ -61,24 +61,30 @@ impl Bot {
                 u64::from(stats.inputs_misplaced - before.inputs_misplaced);
             env.counts.turns_ahead.record(stats.turns_ahead);
         }
-        while screen.hashes.pop_front_if(|(turns, _)| *turns < saved.turns()).is_some() {}
-        if screen.hashes.front() != Some(&(saved.turns(), saved.hash())) {
-            self.violation(
-                env.counts,
-                format!("a guess that stood is wrong at turn {}", saved.turns()),
-            );
+        let Some(saved) = saved else { return Ok(()) };
+        while self.hashes.pop_front_if(|(turns, _)| *turns < saved.turns()).is_some() {}
+        match self.hashes.front() == Some(&(saved.turns(), saved.hash())) {
+            true => Ok(()),
+            false => Err(format!("a guess that stood is wrong after {} turns", saved.turns())),
         }
     }
 
     /// Times the player's keys that appear for the first time in this turn, which is guessed or saved.
-    pub(super) fn draw(&mut self, now: Time, turn: &Turn, env: &mut BotEnv) {
-        let (Some(screen), Some(sender)) = (&mut self.screen, &self.sender) else { return };
-        for input in turn.inputs().filter(|it| Some(it.seat) == self.seat) {
-            if Some(input.seq) > screen.newest_drawn {
-                screen.newest_drawn = Some(input.seq);
-                let pressed =
-                    sender.intended_at(input.seq).filter(|&at| env.context.window.measures(at));
-                pressed.into_iter().for_each(|at| env.counts.keys.record(tenths_of_ms(now - at)));
+    pub fn draw(
+        &mut self,
+        now: Time,
+        turn: &Turn,
+        seat: Option<Seat>,
+        sender: Option<&InputSender>,
+        env: &mut BotEnv,
+    ) {
+        for input in turn.inputs().filter(|it| Some(it.seat) == seat) {
+            if Some(input.seq) > self.newest_drawn {
+                self.newest_drawn = Some(input.seq);
+                let pressed = sender.and_then(|sender| sender.intended_at(input.seq));
+                if let Some(at) = pressed.filter(|&at| env.context.window.measures(at)) {
+                    env.counts.keys.record(tenths_of_ms(now - at));
+                }
             }
         }
     }

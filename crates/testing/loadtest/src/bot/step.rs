@@ -39,8 +39,11 @@ impl Bot {
         now = self.exchange(now, env.dialer);
         self.handle_notices(now, env);
         let finished = self.play(now, requests_max, env);
-        if finished {
-            self.guess(now, env);
+        if let Some(screen) = self.screen.as_mut().filter(|_| finished)
+            && let Err(what) =
+                screen.guess(now, &mut self.session, self.world.as_ref(), self.sender.as_ref(), env)
+        {
+            self.violation(env.counts, what);
         }
         self.handle_notices(now, env);
         if self.session.has_effects() {
