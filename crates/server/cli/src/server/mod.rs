@@ -10,8 +10,7 @@ pub use args::{HostArgs, LogFormat, NodeArgs, address};
 use anyhow::{Context, Result};
 use args::ReplicaArgs;
 use ironfield_protocol::Identity;
-use ironfield_server_api::telemetry::Metrics;
-use ironfield_server_api::{AUDIT_TARGET, AuditWriter, HostConfig};
+use ironfield_server_api::{AUDIT_TARGET, AuditWriter, Host, HostConfig, Metrics, Process};
 use ironfield_server_archive::{Archive, Home, Location, Store};
 use ironfield_server_edge::Addresses;
 use ironfield_server_membership::{Membership, Ousted, Registry};
@@ -180,8 +179,10 @@ async fn serve(
     for seed in args.peers() {
         membership.update(|view| view.add_seed(seed));
     }
-    let host =
-        host_args.map(|host| start_host(args, host, &membership, &keys, &faults)).transpose()?;
+    let (host, host_config) = host_args
+        .map(|host| start_host(args, host, &membership, &keys, &faults))
+        .transpose()?
+        .unzip();
     let core = host.as_ref().map(|host| host.core.clone());
     let edge = Arc::new(start_edge(args, host.as_ref(), &membership, &keys, &faults)?);
     if let Some(data) = &args.data {
@@ -194,20 +195,24 @@ async fn serve(
     let halt = halted(membership.clone());
     let format_in_use = membership.versions().in_use();
     let (tls, edge_too) = (!args.plaintext, edge.clone());
-    let config = ironfield_server_api::Config {
+    let process = Process {
         build: crate::BUILD,
-        listener,
         tls,
         keys,
         faults,
         registry,
         membership,
-        metrics,
         edge,
         scratch: args.data.clone().unwrap_or_else(std::env::temp_dir),
-        admits_all: args.admit_all,
         background: start_background_runtime()?,
         host,
+    };
+    let config = ironfield_server_api::Config {
+        process,
+        listener,
+        metrics,
+        admits_all: args.admit_all,
+        host: host_config,
     };
     let node = ironfield_server_api::start(config)?;
     lower_priority();
@@ -277,7 +282,7 @@ fn start_host(
     membership: &Membership,
     keys: &Keys,
     faults: &Faults,
-) -> Result<HostConfig> {
+) -> Result<(Host, HostConfig)> {
     let data = node.data.clone().context("a host needs --data")?;
     // The format is checked before the archive is opened, so that a host that is refused has
     // written nothing.
@@ -315,12 +320,12 @@ fn start_host(
     let (jobs, archive_jobs) = tokio::sync::mpsc::channel(ARCHIVE_QUEUE);
     // A job that cannot be sent is dropped, which reports it as failed.
     let core = ironfield_server_host::start(config, move |job| drop(jobs.blocking_send(job)))?;
-    Ok(HostConfig { core, rooms_max, replace_after, linger, archive, archive_jobs })
+    Ok((Host { core, rooms_max, archive }, HostConfig { replace_after, linger, archive_jobs }))
 }
 
 fn start_edge(
     node: &NodeArgs,
-    host: Option<&HostConfig>,
+    host: Option<&Host>,
     membership: &Membership,
     keys: &Keys,
     faults: &Faults,

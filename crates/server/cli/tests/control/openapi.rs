@@ -149,7 +149,7 @@ fn conform(message: &Value, body: &[u8]) {
 
 #[test]
 fn every_route_of_the_server_is_described() {
-    let source = include_str!("../../../api/src/http/public.rs");
+    let source = include_str!("../../../api/src/public.rs");
     let served: BTreeSet<_> = source.split('"').filter(|text| text.starts_with("/v1/")).collect();
     let paths = DESCRIPTION["paths"].as_object().unwrap().keys().map(String::as_str);
     assert_eq!(served, paths.filter(|path| path.starts_with("/v1/")).collect());

@@ -117,7 +117,7 @@ fn every_scope_is_tried_on_every_route_and_every_attempt_at_a_change_is_audited(
 /// `public.rs` is described. This one fails if a route is added anywhere else.
 #[test]
 fn no_other_route_is_served_without_a_scope() {
-    let folder = crate::lab::root().join("crates/server/api/src/http");
+    let folder = crate::lab::root().join("crates/server/api/src");
     let sources =
         fs::read_dir(folder).unwrap().map(|file| fs::read_to_string(file.unwrap().path()));
     let source: String = sources

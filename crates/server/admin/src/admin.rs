@@ -1,0 +1,13 @@
+//! The layer that carries out an operator's commands.
+
+use ironfield_server_cell::monitor::CellMonitor;
+use ironfield_server_matches::matches::Matches;
+use ironfield_server_rpc::peers::Peers;
+use std::sync::Arc;
+
+/// One node's part in changing its cell. It keeps no state, so that any other host can take over a command.
+pub struct Admin {
+    pub matches: Arc<Matches>,
+}
+
+ironfield_server_rpc::layer!(Admin: matches: Matches, CellMonitor, Peers);

@@ -1,0 +1,26 @@
+//! The top layer of a node, which serves HTTP.
+
+use crate::audit::Audit;
+use crate::readiness::Readiness;
+use crate::unsent::Unsent;
+use axum::extract::State;
+use ironfield_server_admin::admin::Admin;
+use ironfield_server_cell::monitor::CellMonitor;
+use ironfield_server_matches::matches::Matches;
+use ironfield_server_rpc::pace::Pace;
+use ironfield_server_rpc::peers::Peers;
+use std::sync::Arc;
+
+/// One host or gateway, with every layer of its control plane.
+pub struct Node {
+    pub(crate) admin: Arc<Admin>,
+    pub(crate) audit: Audit,
+    pub(crate) readiness: Readiness,
+    /// All broadcasts together get as much of the thread, and of the memory for unsent answers, as one API key does.
+    pub(crate) broadcasts: Arc<Pace>,
+    pub(crate) unsent_files: Unsent,
+}
+
+ironfield_server_rpc::layer!(Node: admin: Admin, Matches, CellMonitor, Peers);
+
+pub type Shared = State<Arc<Node>>;
