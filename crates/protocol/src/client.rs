@@ -12,7 +12,7 @@ use std::time::Duration;
 pub const VERSION: u8 = 1;
 /// The version that adds signals, the backend's events, and sets that have a seat above 7.
 pub const VERSION_2: u8 = 2;
-/// The version that the SDKs name. It includes version 2, and every `Want...` message is implied.
+/// The version that the SDKs name. It includes version 2, implies every `Want...` message, and has [lean](crate::lean) frames.
 pub const VERSION_3: u8 = 3;
 /// How a ticket begins if its match needed version 2 when it was issued.
 pub const VERSION_2_TICKET_PREFIX: &str = "2.";
@@ -100,16 +100,6 @@ pub enum ClientMessage<'a> {
     /// An `Outcome` that goes ahead of inputs which do not fit in the window yet. It counts as one, but
     /// the seat is not done until an `Outcome` or `Finish` has followed those inputs.
     EarlyOutcome(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// An [`Action::Input`] that has a `not_before`.
-    AimedInput {
-        /// The input's number among those of its seat.
-        seq: InputSeq,
-        /// The first turn that may hold it.
-        not_before: TurnNumber,
-        /// The command, which only the game understands.
-        #[serde(with = "serde_bytes")]
-        payload: &'a [u8],
-    },
 }
 
 /// Where a client's stream of turns should begin.
@@ -136,7 +126,7 @@ pub enum Action<'a> {
         #[serde(with = "serde_bytes")]
         payload: &'a [u8],
         /// The first turn that may hold it, or 0 for any. The room waits a second at most for that turn. This
-        /// encoding has the field only between servers, from format 4 on.
+        /// encoding has the field only between servers, from format 4 on. A client gives it in a [lean](crate::lean) input.
         #[serde(default, skip_serializing_if = "is_never_aimed")]
         #[cfg_attr(feature = "internal", serde(with = "crate::format::OptionalSince::<4>"))]
         #[cfg_attr(not(feature = "internal"), serde(skip_deserializing))]

@@ -18,6 +18,7 @@ pub mod client;
 mod cut_off;
 pub mod frame;
 mod ids;
+pub mod lean;
 pub mod ledger;
 pub mod limits;
 mod node;

@@ -289,6 +289,16 @@ impl<'a> TurnWriter<'a> {
         frame::put_value(self.out, &(WIDE_EVENT, &bytes[1..len], event));
     }
 
+    /// Adds an item that is encoded already.
+    pub(crate) fn copy(&mut self, item: &[u8]) {
+        self.out.extend_from_slice(item);
+    }
+
+    /// How long the turn is so far.
+    pub(crate) fn written(&self) -> usize {
+        self.out.len() - self.start
+    }
+
     /// Chains the turn to `previous`, and returns its own link.
     pub fn finish(self, previous: Link) -> Link {
         let link = previous.next(&self.out[self.start..]);
@@ -321,6 +331,11 @@ impl<'a> Turn<'a> {
     /// The whole turn, as it is saved and sent.
     pub fn bytes(&self) -> &'a [u8] {
         self.bytes
+    }
+
+    #[cfg(feature = "internal")]
+    pub(crate) fn item_bytes(&self) -> &'a [u8] {
+        self.items
     }
 
     /// The turn's position in its match.

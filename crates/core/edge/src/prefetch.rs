@@ -54,6 +54,7 @@ impl Edge {
         prefetch::group(subjects, |&(key, seat), depth| match (seat, depth) {
             (None, Depth::Entry) => {
                 self.feeds[key].ring.prefetch();
+                self.feeds[key].lean.prefetch();
                 self.scheduler.prefetch_for_fan_out(key);
             }
             (None, Depth::Child) => {

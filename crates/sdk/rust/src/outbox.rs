@@ -33,13 +33,6 @@ struct Pending {
     first_turn: Option<TurnNumber>,
 }
 
-fn input_message(seq: InputSeq, payload: &[u8], not_before: TurnNumber) -> ClientMessage<'_> {
-    match not_before {
-        0 => ClientMessage::Act(Action::Input { seq, payload, not_before }),
-        _ => ClientMessage::AimedInput { seq, not_before, payload },
-    }
-}
-
 pub(crate) enum Report {
     Hash(TurnNumber, StateHash),
     Vouch(Box<SnapshotClaim>),
@@ -360,7 +353,10 @@ impl Outbox {
         for Pending { seq, payload, not_before, unhedged_since, .. } in &mut self.inputs {
             if unhedged_since.take().is_some() {
                 out.trace(now, || Trace::Sent { seq: *seq, payload: payload.to_vec() });
-                out.send_on_standby(standby, input_message(*seq, payload, *not_before));
+                out.copy_to_standby(
+                    standby,
+                    Action::Input { seq: *seq, payload, not_before: *not_before },
+                );
             }
         }
     }
@@ -391,7 +387,7 @@ impl Outbox {
             && bytes_ahead + self.bytes_sent + payload.len() <= WINDOW_BYTES
         {
             out.trace(now, || Trace::Sent { seq: *seq, payload: payload.to_vec() });
-            out.send(now, conn, input_message(*seq, payload, *not_before));
+            out.act(now, conn, Action::Input { seq: *seq, payload, not_before: *not_before });
             (*refused, *unhedged_since) = (false, Some(now));
             first_turn.get_or_insert(head);
             self.inputs_sent += 1;

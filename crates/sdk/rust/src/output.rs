@@ -3,6 +3,7 @@
 use crate::Notice;
 use crate::trace::Trace;
 use ironfield_protocol::client::{Action, Aside, ClientMessage};
+use ironfield_protocol::lean::{ActionReader, ClientEnd};
 use ironfield_protocol::{EdgeAddress, StateHash, Time, frame};
 use std::collections::VecDeque;
 
@@ -49,6 +50,8 @@ pub(crate) struct Output {
     pub last_sent: Time,
     /// The last connection that the session itself has found wanting, and why.
     pub setback: Option<(ConnId, String)>,
+    /// What the lean frames of the connection that carries the match rest on.
+    pub lean: ClientEnd,
     conns_dialed: u64,
     tracing: bool,
     traces: VecDeque<(Time, Trace)>,
@@ -83,6 +86,10 @@ impl Output {
         self.append(conn, |bytes| frame::put(bytes, &message));
     }
 
+    pub fn copy_to_standby(&mut self, conn: ConnId, action: Action) {
+        self.append(conn, |bytes| ActionReader::default().put(action, bytes));
+    }
+
     /// Messages that are made together leave in one write.
     fn append(&mut self, conn: ConnId, write: impl FnOnce(&mut Vec<u8>)) {
         match self.effects.back_mut() {
@@ -99,8 +106,11 @@ impl Output {
         self.write(now, conn, |bytes| frame::put(bytes, &message));
     }
 
+    /// Sends an action on the connection that carries the match.
     pub fn act(&mut self, now: Time, conn: ConnId, action: Action) {
-        self.send(now, conn, ClientMessage::Act(action));
+        let mut lean = std::mem::take(&mut self.lean);
+        self.write(now, conn, |bytes| lean.put(action, bytes));
+        self.lean = lean;
     }
 
     pub fn send_aside(&mut self, now: Time, conn: ConnId, aside: Aside) {

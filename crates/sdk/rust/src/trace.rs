@@ -19,6 +19,8 @@ pub enum Trace {
     Refused { seq: InputSeq, payload: Vec<u8> },
     /// A turn arrived. A repeat is not given to the game.
     Turn { turn: SavedTurn, repeat: bool },
+    /// A lean turn could not be rebuilt, so its connection was given up.
+    BadLeanTurn,
     /// A hash was sent, in a report or a snapshot vote. There is one entry for every copy.
     Reported { turn: TurnNumber, hash: StateHash },
     /// The session is about to upload the first chunk of this state.

@@ -7,6 +7,7 @@ use ironfield_protocol::client::{
     Action, Aside, ClientMessage, CloseReason, Refusal, SPEAKS_VERSION_2, SeatPing, ServerMessage,
     SnapshotClaim, SnapshotHeader, Stall, Start, VERSION, Welcome,
 };
+use ironfield_protocol::lean::{ClientEnd, Encoder, put_without_own};
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
 use ironfield_protocol::signal::Recipients;
 use ironfield_protocol::turn::{Divergence, EndReason, Event, Input, Item, Turn, TurnWriter};
@@ -254,6 +255,65 @@ fn version_2() -> Value {
     })
 }
 
+/// One connection of seat 1 in version 3: all that it sends, and then all the turns that it is sent.
+fn version_3() -> Value {
+    let input = |seat, seq, payload| Item::Input(Input { seat: Seat(seat), seq, payload });
+    let (own, long) = (&b"build a farm by the mill"[..], Vec::from_iter(0..=200));
+    let mut turns = vec![
+        vec![input(0, 7, b"march to the north gate"), input(1, 512, b"hello")],
+        vec![],
+        vec![input(0, 8, b"march to the south gate"), input(1, 513, own)],
+        vec![
+            Item::Event(Event::SnapshotDue),
+            input(0, 9, &long),
+            input(0, 10, b""),
+            input(40, 1, b"new"),
+        ],
+        vec![input(1, 514, own), input(40, 2, b"far"), input(0, 600, b"after a gap")],
+        vec![
+            input(0, 601, b"march to the south gate, and wait for the others"),
+            input(1, 515, &long),
+        ],
+    ];
+    turns.resize(16, vec![]);
+    let actions = [
+        Action::Input { seq: 512, payload: b"hello", not_before: 0 },
+        Action::Input { seq: 513, payload: own, not_before: 0 },
+        Action::Input { seq: 520, payload: b"aimed", not_before: 300 },
+        Action::Input { seq: 521, payload: b"aimed", not_before: 302 },
+        Action::Report { turn: 300, hash: HASH },
+        Action::Report { turn: 310, hash: HASH },
+    ];
+    let (mut end, mut encoder) = (ClientEnd::new(Some(Seat(1))), Encoder::default());
+    let sent = actions.map(|it| {
+        let message = match it {
+            Action::Input { seq, payload, not_before } => {
+                json!({"Input": {"seq": seq, "payload": payload, "not_before": not_before}})
+            }
+            _ => json!(it),
+        };
+        json!({"message": message, "frame": hex_of(|out| end.put(it, out))})
+    });
+    let received = write_log(&spec(), turns).into_iter().map(|saved| {
+        let (turn, mut wire, mut rebuilt) = (Turn::parse(&saved).unwrap(), Vec::new(), Vec::new());
+        let body = |wire: &[u8]| frame::each(wire).next().unwrap().unwrap().to_vec();
+        encoder.put(&turn, &mut wire);
+        if turn.number() == 2 {
+            put_without_own(&body(&std::mem::take(&mut wire)), Seat(1), &mut wire);
+        }
+        if turn.number() == 0 {
+            wire.clear();
+            frame::put(&mut wire, &ServerMessage::Turn(&saved));
+            end.note(&turn);
+        } else {
+            end.rebuild(&body(&wire), &mut rebuilt).unwrap();
+            assert_eq!(rebuilt, saved);
+        }
+        json!({"frame": hex::encode(wire), "turn": hex::encode(saved)})
+    });
+    json!({"seat": 1, "sent": sent, "received": Vec::from_iter(received)})
+}
+
 /// The asides of a game that reports parts.
 fn parts() -> Value {
     let (list, mut parts) = (vec![("units", HASH), ("金", StateHash([0xee; 8]))], Vec::new());
@@ -339,6 +399,7 @@ fn the_published_vectors_are_what_the_code_does() {
         "chain": chain(&log),
         "wide_events": chain(&write_log(&spec(), every_kind_of_wide_event()))["turns"],
         "version_2": version_2(),
+        "version_3": version_3(),
         "parts": parts(),
         "snapshot": {
             "state": hex::encode(STATE),

@@ -1,11 +1,13 @@
-//! Decides when a player sends an input and how large it is, from a Poisson process, at even
+//! Decides when a player sends an input and what it holds, from a Poisson process, at even
 //! intervals or from a recorded trace.
 
 use crate::workload::Inputs;
 use anyhow::{Context, ensure};
 use fastrand::Rng;
+use ironfield_demo_game::Script;
 use ironfield_protocol::limits::INPUT_BYTES_MAX;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 pub enum Source {
     Random {
@@ -14,10 +16,28 @@ pub enum Source {
         /// Whether the inputs are evenly spaced, and only their sizes are random.
         is_even: bool,
     },
-    /// A recorded trace. `ring` holds the time and size of every input, with the traced players
+    /// A recorded trace. `ring` holds the time and payload of every input, with the traced players
     /// laid end to end. Each bot starts at a random moment and wraps around, so the mean rate is
     /// the trace's.
-    Trace { ring: Vec<(f64, u16)>, speed: f64 },
+    Trace { ring: Vec<(f64, Payload)>, speed: f64 },
+}
+
+/// What an input holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Payload {
+    /// An order of the demo game, filled up to this size with random bytes.
+    Sized(usize),
+    /// A real command.
+    Recorded(Arc<[u8]>),
+}
+
+impl Payload {
+    pub fn bytes(&self, script: &mut Script) -> Vec<u8> {
+        match self {
+            Payload::Sized(size) => script.order(*size),
+            Payload::Recorded(bytes) => bytes.to_vec(),
+        }
+    }
 }
 
 /// One player's place in a `Source`.
@@ -45,30 +65,28 @@ impl Source {
         Cursor { rng, index: ring.partition_point(|input| input.0 < at_s), at_s }
     }
 
-    /// Returns the seconds until a player's next input, and the input's size.
-    pub fn next(&self, cursor: &mut Cursor) -> (f64, usize) {
-        let (work, rate, size) = match self {
+    /// Returns the seconds until a player's next input, and its payload.
+    pub fn next(&self, cursor: &mut Cursor) -> (f64, Payload) {
+        let (work, rate, payload) = match self {
             Source::Random { per_s, bytes, is_even } => {
                 let size = cursor.rng.u32(bytes[0]..=bytes[1]) as usize;
                 let work = if *is_even { 1.0 } else { -(1.0 - cursor.rng.f64()).ln() };
-                (work, *per_s, size)
+                (work, *per_s, Payload::Sized(size))
             }
             Source::Trace { ring, speed } => {
                 if cursor.index == ring.len() {
                     (cursor.index, cursor.at_s) = (0, 0.0);
                 }
-                let (at_s, size) = ring[cursor.index];
+                let (at_s, payload) = ring[cursor.index].clone();
                 cursor.index += 1;
-                (at_s - std::mem::replace(&mut cursor.at_s, at_s), *speed, size.into())
+                (at_s - std::mem::replace(&mut cursor.at_s, at_s), *speed, payload)
             }
         };
-        (if rate > 0.0 { work / rate } else { f64::INFINITY }, size)
+        (if rate > 0.0 { work / rate } else { f64::INFINITY }, payload)
     }
 }
 
-const COLUMNS: [&str; 4] = ["match", "player", "ms", "bytes"];
-
-fn ring(text: &str) -> anyhow::Result<Vec<(f64, u16)>> {
+fn ring(text: &str) -> anyhow::Result<Vec<(f64, Payload)>> {
     let mut rows =
         csv::ReaderBuilder::new().trim(csv::Trim::All).flexible(true).from_reader(text.as_bytes());
     let header = rows.headers()?.clone();
@@ -78,7 +96,9 @@ fn ring(text: &str) -> anyhow::Result<Vec<(f64, u16)>> {
             format!("its header, on line 1, must have one column `{name}`, with commas between the columns")
         })
     };
-    let columns = COLUMNS.into_iter().map(column).collect::<anyhow::Result<Vec<_>>>()?;
+    let has_payloads = header.iter().any(|it| it.eq_ignore_ascii_case("payload"));
+    let names = ["match", "player", "ms", if has_payloads { "payload" } else { "bytes" }];
+    let columns = names.into_iter().map(column).collect::<anyhow::Result<Vec<_>>>()?;
     let mut players: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for row in rows.records() {
         let row = row?;
@@ -88,21 +108,29 @@ fn ring(text: &str) -> anyhow::Result<Vec<(f64, u16)>> {
         let line = row.position().map_or(0, csv::Position::line);
         let (found, expected) = (row.len(), header.len());
         ensure!(found == expected, "line {line} has {found} columns, and the header {expected}");
-        let [match_number, player, ms, bytes] = std::array::from_fn(|index| {
-            let (name, value) = (COLUMNS[index], &row[columns[index]]);
+        let number = |index: usize| {
+            let (name, value) = (names[index], &row[columns[index]]);
             value.parse::<u32>().with_context(|| {
                 format!("on line {line}, `{name}` is {value:?} and no whole number")
             })
-        });
-        let bytes = bytes?;
-        ensure!(bytes as usize <= INPUT_BYTES_MAX, "line {line} has too large an input");
-        players.entry((match_number?, player?)).or_default().push((ms?, bytes as u16));
+        };
+        let (len, payload) = if has_payloads {
+            let bytes = hex::decode(&row[columns[3]])
+                .with_context(|| format!("on line {line}, `payload` is not hexadecimal"))?;
+            (bytes.len(), Payload::Recorded(bytes.into()))
+        } else {
+            number(3).map(|len| (len as usize, Payload::Sized(len as usize)))?
+        };
+        ensure!(len <= INPUT_BYTES_MAX, "line {line} has too large an input");
+        players.entry((number(0)?, number(1)?)).or_default().push((number(2)?, payload));
     }
-    let mut ring: Vec<(f64, u16)> = Vec::new();
+    let mut ring: Vec<(f64, Payload)> = Vec::new();
     for mut inputs in players.into_values() {
         inputs.sort_by_key(|input| input.0);
         let start_s = ring.last().map_or(0.0, |input| input.0);
-        ring.extend(inputs.iter().map(|&(ms, bytes)| (start_s + f64::from(ms) / 1e3, bytes)));
+        ring.extend(
+            inputs.into_iter().map(|(ms, payload)| (start_s + f64::from(ms) / 1e3, payload)),
+        );
     }
     ensure!(ring.last().is_some_and(|input| input.0 > 0.0), "it spans no time");
     Ok(ring)
@@ -137,6 +165,16 @@ mod tests {
         let mut cursor = source.cursor(Rng::with_seed(1));
         let lap: Vec<_> = (0..4).map(|_| source.next(&mut cursor)).skip(1).collect();
         assert_eq!(lap.iter().map(|input| input.0).sum::<f64>(), 0.5);
-        assert_eq!(lap.iter().map(|input| input.1).sum::<usize>(), 6);
+        assert!([1, 2, 3].iter().all(|&size| lap.iter().any(|it| it.1 == Payload::Sized(size))));
+    }
+
+    #[test]
+    fn a_trace_may_hold_the_commands_themselves() {
+        let real = ring("match,player,ms,payload\n0,0,500,01Ff\n").unwrap();
+        assert_eq!(real, [(0.5, Payload::Recorded([1, 255].into()))]);
+        for (payload, words) in [("1", "line 2, `payload`"), (&"00".repeat(1025), "too large")] {
+            let error = ring(&format!("match,player,ms,payload\n0,0,500,{payload}")).unwrap_err();
+            assert!(error.to_string().contains(words), "{error}");
+        }
     }
 }

@@ -29,14 +29,15 @@ pub fn build(match_plan: &MatchPlan, source: &Source, label: &str) -> Vec<u8> {
             turn.event(Event::Started { present: SeatSet::all(spec.seats) });
         }
         let closes_s = f64::from(number) / f64::from(spec.turn_hz);
-        for (seat, script, cursor, (due_s, size), seq) in &mut players {
+        for (seat, script, cursor, (due_s, next), seq) in &mut players {
             // As in a live room, what does not fit a turn waits for the next.
             let mut room = (spec.seat_bytes_per_s / u32::from(spec.turn_hz)) as usize;
             while *due_s < closes_s && room > 0 {
-                turn.input(Input { seat: *seat, seq: *seq, payload: &script.order(*size) });
-                room = room.saturating_sub(*size + 1);
-                let (gap_s, next_size) = source.next(cursor);
-                (*due_s, *size, *seq) = (*due_s + gap_s, next_size, *seq + 1);
+                let payload = &next.bytes(script);
+                turn.input(Input { seat: *seat, seq: *seq, payload });
+                room = room.saturating_sub(payload.len() + 1);
+                let (gap_s, following) = source.next(cursor);
+                (*due_s, *next, *seq) = (*due_s + gap_s, following, *seq + 1);
             }
         }
         if number > 0 && number.is_multiple_of(spec.snapshot_every_turns) {

@@ -1,6 +1,7 @@
 //! A player or a spectator. It runs the real SDK and the demo game, and may misbehave in one way.
 
 pub mod cache;
+mod older;
 mod shown;
 mod signals;
 mod udp;
@@ -19,6 +20,7 @@ use ironfield_protocol::api::Pass;
 use ironfield_protocol::client::{Action, ClientMessage, CloseReason, SnapshotClaim};
 use ironfield_protocol::limits::WINDOW_REPORTS;
 use ironfield_protocol::{PassGeneration, Seat, Time, TurnNumber, frame};
+use older::OlderSdk;
 use std::time::Duration;
 use udp::UdpSockets;
 
@@ -93,6 +95,8 @@ pub struct Bot {
     /// When a tardy bot will vouch, and for what.
     late_vouch: Option<(Time, SnapshotClaim, Vec<u8>)>,
     repacker: Repacker,
+    /// One bot in four speaks version 2. It never predicts.
+    older: Option<OlderSdk>,
     /// Whether its game is closed.
     pub has_vanished: bool,
 }
@@ -130,6 +134,7 @@ impl Bot {
         let is_viewer = !pass.caches.is_empty();
         let mut checker = world.oracle.checker(room, pass.seat, generation, behaviour);
         checker.is_viewer = is_viewer;
+        let older_place = if world.scenario.predicts { 3 } else { world.scenario.seed % 4 };
         Bot {
             index,
             behaviour,
@@ -152,6 +157,7 @@ impl Bot {
                 + plan.misbehaves_from.as_secs() as u32 * u32::from(plan.spec.turn_hz) / 2,
             late_vouch: None,
             repacker: Repacker::default(),
+            older: (index as u64 % 4 == older_place).then(OlderSdk::default),
             has_vanished: false,
             pass,
             generation,
@@ -385,9 +391,14 @@ impl Bot {
         if now >= self.next_input {
             self.next_input = now + world.events.some_ms(0..700);
             let len = world.events.rng.usize(..40);
+            let mut order = self.script.order(len);
+            // Most bots' orders repeat themselves, so that the edges pack them.
+            if !self.index.is_multiple_of(3) {
+                order.iter_mut().skip(6).zip(0..).for_each(|(byte, at)| *byte = at);
+            }
             // An error is expected before the first welcome, and while a whole window of inputs is
             // unsaved.
-            let _ = self.session.send(now, &self.script.order(len));
+            let _ = self.session.send(now, &order);
             self.send_signals(world);
         }
         if let Some((_, wants_pause)) = self.pause_requests.pop_if(|(at, _)| now >= *at) {
@@ -498,6 +509,10 @@ impl Bot {
                     (&mut effect, self.behaviour)
                 {
                     *bytes = self.repacker.rewrite(world.events.now, bytes);
+                }
+                if let (Effect::Send { conn, bytes }, Some(older)) = (&mut effect, &mut self.older)
+                {
+                    *bytes = older.rewrite(*conn, self.pass.seat.is_some(), bytes);
                 }
                 match world.scenario.transport {
                     Transport::Stream => self.use_stream(effect, world),

@@ -5,14 +5,20 @@ use crate::client::leaving::Disconnect;
 use crate::client::lines::Line;
 use crate::client::standby::Standby;
 use crate::client::unsaved::Unsaved;
+use crate::feed::lean::Reader;
 use crate::feed::{Feed, FeedKey};
 use crate::overload::capacity::Claim;
 use crate::overload::debts::Account;
 use crate::overload::meter::{Meter, Rates};
 use crate::overload::scheduler::{Class, Scheduler, Work};
 use crate::{ConnId, SocketKind};
-use ironfield_protocol::client::{Action, CloseReason, NO_DATE, ServerMessage, Start};
+use ironfield_protocol::client::{
+    Action, ClientMessage, CloseReason, NO_DATE, ServerMessage, Start,
+};
+use ironfield_protocol::frame::Malformed;
+use ironfield_protocol::lean::ActionReader;
 use ironfield_protocol::ticket::Grant;
+use ironfield_protocol::turn::Input;
 use ironfield_protocol::upstream::{Epoch, FeedId, ToHost, Urgency};
 use ironfield_protocol::{InputSeq, Link, MatchId, PackedDigest, Seat, Time, TurnNumber, frame};
 use std::time::Duration;
@@ -83,6 +89,7 @@ pub struct Client {
     /// Whether it asked that in one write with its `Hello`, so that it is told in every case.
     pub came_with_loaded: bool,
     pub speaks_version_2: bool,
+    pub speaks_version_3: bool,
     /// Until when the match's last turn waits for its `Loaded`.
     pub loaded_due: Time,
     /// How many changes of the advice it has heard of, if it has asked for advice.
@@ -106,6 +113,8 @@ pub enum Role {
         packets_per_s: u32,
         /// How many of its feed's withdrawals it has been told of, if it has asked for them all.
         withdrawals_told: u32,
+        /// Which lean turns it can rebuild. That is settled when its cursor first comes to a turn.
+        reader: Reader,
     },
 }
 
@@ -119,6 +128,7 @@ pub struct Player {
     pub upload_bytes: usize,
     /// If its game reports parts, how many requests for them it has not answered.
     pub parts_owed: Option<u8>,
+    pub actions: ActionReader,
     pub unsaved: Unsaved,
     /// How many of its reports and vouches are saved, and whether it has asked to be told.
     pub reports_saved: u64,
@@ -244,6 +254,31 @@ impl Conn {
         matches!(self.state, ConnState::Admitted(Client { role: Role::Player(_), .. }))
     }
 
+    /// Reads one of its frames.
+    pub fn decode<'a>(&mut self, body: &'a [u8]) -> Result<ClientMessage<'a>, Malformed> {
+        match &mut self.state {
+            ConnState::Admitted(Client {
+                speaks_version_3: true,
+                role: Role::Player(player),
+                ..
+            }) => player.actions.read(body),
+            ConnState::Standby(standby) if standby.speaks_version_3 => {
+                ActionReader::default().read(body)
+            }
+            _ => frame::decode(body),
+        }
+    }
+
+    /// Whether it is a player that has sent this very input.
+    pub fn has_carried(&self, input: Input) -> bool {
+        match &self.state {
+            ConnState::Admitted(Client { role: Role::Player(player), .. }) => {
+                player.unsaved.holds(input)
+            }
+            _ => false,
+        }
+    }
+
     /// Whether it is a player whose window of reports is full, and which is left unread for that.
     pub fn awaits_receipt(&self) -> bool {
         match &self.state {
@@ -278,6 +313,12 @@ impl Client {
     }
 
     pub fn set_cursor(&mut self, feed: &mut Feed, cursor: Cursor) {
+        if self.speaks_version_3
+            && !self.is_at_turns()
+            && let (Role::Spectator { reader, .. }, Cursor::Turn(first)) = (&mut self.role, cursor)
+        {
+            *reader = Reader::spectator(first);
+        }
         self.stored_cursor = cursor;
         if let (Role::Player(player), Cursor::Turn(next)) = (&self.role, cursor) {
             feed.seats[player.seat].next = next;

@@ -86,12 +86,7 @@ impl Edge {
     ) -> Result<(), Disconnect> {
         let conn = self.conns.get_mut_quietly(id).expect("its bytes are being read");
         conn.meter.charge_message(now, conn.rates());
-        let message = frame::decode(body).map(|message| match message {
-            ClientMessage::AimedInput { seq, not_before, payload } => {
-                ClientMessage::Act(Action::Input { seq, payload, not_before })
-            }
-            message => message,
-        });
+        let message = conn.decode(body);
         // These are nearly all that a player sends, and they leave it settled.
         if let Ok(ClientMessage::Act(action @ (Action::Input { .. } | Action::Report { .. }))) =
             message

@@ -5,6 +5,7 @@ use crate::client::greeting::Greeting;
 use crate::client::leaving::{Disconnect, refused};
 use crate::client::lines::Line;
 use crate::client::unsaved::Unsaved;
+use crate::feed::lean::Reader;
 use crate::feed::{Feed, FeedKey, FeedState};
 use crate::overload::capacity::{Claim, Kind, Verdict};
 use crate::overload::debts::Account;
@@ -78,6 +79,7 @@ impl Edge {
                     has_claimed_seat: false,
                     upload_bytes: 0,
                     parts_owed: None,
+                    actions: Default::default(),
                     unsaved,
                     reports_saved: 0,
                     wants_receipts: greeting.speaks_version_3,
@@ -101,6 +103,7 @@ impl Edge {
                     batching_since: None,
                     packets_per_s: 0,
                     withdrawals_told: 0,
+                    reader: Reader::OF_WHOLE_TURNS,
                 }
             }
         };
@@ -114,6 +117,7 @@ impl Edge {
             loaded: greeting.is_an_origin.then_some(EVERY_SNAPSHOT),
             came_with_loaded: greeting.has_loaded,
             speaks_version_2: greeting.speaks_version_2,
+            speaks_version_3: greeting.speaks_version_3,
             loaded_due: Time::ZERO,
             advice_heard: greeting.speaks_version_3.then_some(0),
             catching_up_since: Some(arrived),

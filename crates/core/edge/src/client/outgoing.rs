@@ -85,6 +85,12 @@ impl Edge {
             }
         };
         client.set_cursor(feed, cursor);
+        let first = client.speaks_version_3.then(|| cursor.next_turn().unwrap_or(head));
+        match &client.role {
+            Role::Player(player) => feed.lean.welcome_player(player.seat, first, head),
+            Role::Spectator { .. } if first.is_some() => feed.lean.welcome_spectator(),
+            Role::Spectator { .. } => {}
+        }
         if feed.ended && client.loaded.is_none() && matches!(start, Start::Turn(1..)) {
             client.loaded_due = now + LOADED_WITHIN;
         }
@@ -291,7 +297,17 @@ impl Writer<'_> {
             return Err(Stop::More);
         }
         if next >= feed.ring.first() {
-            return Ok(Cursor::Turn(feed.ring.copy(next, visible, self.out, out_max)));
+            let reader = match &self.client.role {
+                Role::Player(player) => feed.lean.player(player.seat, next),
+                &Role::Spectator { reader, .. } => reader,
+            };
+            return Ok(Cursor::Turn(feed.lean.copy(
+                &feed.ring,
+                reader,
+                next..visible,
+                self.out,
+                out_max,
+            )));
         }
         let Some(page) = self.pages.holding(feed, next) else {
             return Err(self.fetch(|feed| Fetch::Page { feed, from: next }));

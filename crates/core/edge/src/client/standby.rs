@@ -18,7 +18,7 @@ use crate::overload::scheduler::{Class, Work};
 use crate::sweep::PLAYER_SILENT_FOR_MAX;
 use crate::{ConnId, Edge, PassUse};
 use ironfield_protocol::client::{
-    Action, ClientMessage, CloseReason, ServerMessage, Start, VERSION_2,
+    Action, ClientMessage, CloseReason, ServerMessage, Start, VERSION_2, VERSION_3,
 };
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::upstream::ToHost;
@@ -67,6 +67,7 @@ pub struct Standbys {
 pub struct Standby {
     pub claim: Claim,
     pub speaks_version_2: bool,
+    pub speaks_version_3: bool,
     match_id: MatchId,
     grant: Grant,
     generation: PassGeneration,
@@ -149,6 +150,7 @@ impl Edge {
         conn.state = ConnState::Standby(Standby {
             claim,
             speaks_version_2: version >= VERSION_2,
+            speaks_version_3: version >= VERSION_3,
             match_id,
             grant,
             generation,

@@ -6,12 +6,15 @@
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::client::{Action, Refusal, SnapshotClaim};
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS, WINDOW_REPORTS};
+use ironfield_protocol::turn::Input;
 use ironfield_protocol::{InputSeq, PassGeneration, StateHash, TurnNumber};
 use std::collections::VecDeque;
 
 /// More unsaved reports than this are a burst. A burst waits while the upstream connection is
 /// crowded, and its memory is freed afterwards.
 const BURST_REPORTS: usize = 128;
+
+const LOOKED_AT_MAX: usize = 16;
 
 /// What a feed's turns have shown so far, from which the edge tells which actions are saved.
 #[derive(Clone, Copy, Default)]
@@ -131,6 +134,15 @@ impl Unsaved {
         self.inputs.push_back((seq, payload.len() as u16, not_before));
         self.payloads.extend_from_slice(payload);
         Ok(true)
+    }
+
+    /// Whether this very input is among the first few that are kept. A flood's are not looked for.
+    pub fn holds(&self, input: Input) -> bool {
+        let mut rest = &self.payloads[..];
+        self.inputs.iter().take(LOOKED_AT_MAX).any(|&(seq, len, _)| {
+            let payload = rest.split_off(..len.into());
+            seq == input.seq && payload == Some(input.payload)
+        })
     }
 
     /// Forgets the inputs up to `seq`, which a turn holds. None of them can reach a later turn.

@@ -4,9 +4,10 @@
 //! [settled](crate::settled) seat only has its cursor moved. Any other is given a write of its own.
 
 use crate::feed::FeedKey;
+use crate::feed::lean::Reader;
 use crate::overload::scheduler::{Class, Work};
 use crate::{ConnId, Edge, SeatWrite, Settings, Task};
-use ironfield_protocol::{Seat, Time};
+use ironfield_protocol::{Seat, Time, TurnNumber};
 
 /// A task takes no more seats once its writes add up to this much, so that it is short even if the
 /// turns are long.
@@ -101,29 +102,30 @@ impl Edge {
             task.has_advice = std::mem::replace(&mut feed.advice_heard, changes) != changes;
         }
         let (has_advice, any_has_pings) = (task.has_advice, !feed.seats_with_pings.is_empty());
-        // The first of the turns that are in `out` already, and where they are.
-        let mut shared = (head, 0..0);
+        // The first of the turns that are in `out` already, whom they are for, and where they are. The whole ones, the
+        // lean ones and those without a seat's own inputs have a place each.
+        let mut copies = [const { (TurnNumber::MAX, Reader::OF_WHOLE_TURNS, 0..0) }; 3];
         for (number, seat) in feed.seats.iter_mut().skip(first.index()) {
             let Some(conn) = seat.player() else { continue };
             if task.is_full(&self.settings) {
                 return Some(number);
             }
             let is_settled = self.conns.is_settled(conn) && !feed.ended;
-            if is_settled
-                && seat.next != shared.0
-                && let Some(turns) = feed.ring.prompt_tail(seat.next)
-            {
-                shared = (seat.next, out.len()..out.len() + turns.len());
-                out.extend_from_slice(turns);
-            }
             if is_settled && seat.next >= head && !has_advice {
                 continue;
             }
-            if !is_settled || seat.next != shared.0 || seat.next >= head {
+            if !is_settled || !feed.ring.has_prompt_tail(seat.next) {
                 task.apart.push((conn, self.scheduler.latest_deadline));
                 continue;
             }
-            let mut bytes = shared.1.clone();
+            let reader = feed.lean.player(number, seat.next);
+            let copy = &mut copies[reader.kind()];
+            if (copy.0, copy.1) != (seat.next, reader) {
+                let start = out.len();
+                feed.lean.copy(&feed.ring, reader, seat.next..head, out, usize::MAX);
+                *copy = (seat.next, reader, start..out.len());
+            }
+            let mut bytes = copy.2.clone();
             let has_pings = any_has_pings && feed.seats_with_pings.contains(number);
             if seat.receipt.is_some() || has_advice || has_pings {
                 let start = out.len();

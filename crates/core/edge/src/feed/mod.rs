@@ -2,6 +2,7 @@
 //! match. It outlives any one leader or upstream connection.
 
 pub mod fan_out;
+pub mod lean;
 mod punctuality;
 pub mod ring;
 mod seats;
@@ -11,7 +12,9 @@ pub use table::{FeedKey, Feeds};
 
 use crate::ConnId;
 use crate::catch_up::snapshot_lookups::SnapshotLookups;
+use crate::client::table::Conns;
 use crate::client::unsaved::FeedProgress;
+use crate::feed::lean::{Carried, LeanTurns};
 use crate::feed::ring::Ring;
 use crate::overload::scheduler::TURN_WAIT_MAX;
 use ironfield_prefetch as prefetch;
@@ -104,6 +107,7 @@ pub struct Feed {
     /// How many turns of the spectator delay have been released since the match ended.
     lifted: TurnNumber,
     pub ring: Ring,
+    pub lean: LeanTurns,
     last_turn_at: Option<Time>,
     /// When the first new turn should come, by the word of the leader that opened the feed. It is
     /// `None` once that turn has come.
@@ -167,6 +171,7 @@ impl Feed {
             needs_version_2: false,
             lifted: 0,
             ring: Ring::default(),
+            lean: LeanTurns::default(),
             last_turn_at: None,
             first_turn_due: None,
             relayed_at: None,
@@ -281,6 +286,8 @@ impl Feed {
     pub fn enter_hold(&mut self, hold: u64) {
         let was_cut_off = std::mem::take(&mut self.is_cut_off);
         if std::mem::replace(&mut self.hold, hold) != hold || was_cut_off {
+            // A client may have other turns up to here, which only a whole one can show.
+            self.lean.restart_after(self.head);
             (self.head, self.ended, self.lifted, self.running) = (0, false, 0, false);
             self.seats.values_mut().for_each(|seat| seat.saved_input = None);
             self.ring.restart_at(0);
@@ -300,6 +307,7 @@ impl Feed {
 
     /// Records that the match is cut off with this many `turns`. The edge may have had more.
     pub fn cut_off(&mut self, turns: TurnNumber) {
+        self.lean.restart_after(self.head);
         (self.head, self.ended, self.is_cut_off) = (turns, true, true);
         if self.ring.next() != turns {
             self.ring.restart_at(turns);
@@ -343,7 +351,7 @@ impl Feed {
     }
 
     /// Adds a turn from the leader, which must be the next one that the ring expects.
-    pub fn push(&mut self, now: Time, turn: Turn) {
+    pub fn push(&mut self, now: Time, turn: Turn, conns: &Conns) {
         if turn.number() >= self.head {
             (self.running, self.first_turn_due) = (true, None);
         }
@@ -376,12 +384,23 @@ impl Feed {
             let turns = RING_TURNS + self.delay() as usize;
             self.ring.trim(turns.min(WATCHED_RING_TURNS_MAX), WATCHED_RING_BYTES_PER_SEAT * seats);
         }
+        self.lean.push(&turn, self.carried(&turn, conns), &self.ring);
+    }
+
+    fn carried(&self, turn: &Turn, conns: &Conns) -> Carried {
+        if self.spec.as_ref().is_none_or(MatchSpec::is_large) {
+            return Carried::default();
+        }
+        Carried::of(turn, |input| {
+            let id = self.player(input.seat).filter(|_| self.lean.has_seat(input.seat));
+            id.and_then(|id| conns.get(id)).is_some_and(|conn| conn.has_carried(input))
+        })
     }
 
     /// Adds a turn from a follower.
-    pub fn push_relayed(&mut self, now: Time, turn: Turn) {
+    pub fn push_relayed(&mut self, now: Time, turn: Turn, conns: &Conns) {
         self.relayed_at = Some(now);
-        self.push(now, turn);
+        self.push(now, turn, conns);
     }
 
     /// Whether a follower is relaying the match's turns on time.

@@ -41,8 +41,12 @@ impl Ring {
     }
 
     pub fn turn(&self, number: TurnNumber) -> Option<Turn<'_>> {
-        let start = *self.starts.get(number.checked_sub(self.first)? as usize)?;
-        turns_in(&self.frames[start as usize..]).next()
+        turns_in(self.entry(number)?).next()
+    }
+
+    pub fn entry(&self, number: TurnNumber) -> Option<&[u8]> {
+        let index = number.checked_sub(self.first)? as usize;
+        Some(&self.frames[*self.starts.get(index)? as usize..self.start_of(index + 1)])
     }
 
     pub fn restart_at(&mut self, first: TurnNumber) {
@@ -57,8 +61,13 @@ impl Ring {
     }
 
     pub fn push(&mut self, turn: &[u8]) {
+        self.push_with(|out| frame::put(out, &ServerMessage::Turn(turn)));
+    }
+
+    /// Adds whatever `write` appends as the next turn's entry.
+    pub fn push_with(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
         self.starts.push_back(self.frames.len() as u32);
-        frame::put(&mut self.frames, &ServerMessage::Turn(turn));
+        write(&mut self.frames);
     }
 
     /// Forgets the oldest turns, but never the newest.
@@ -95,11 +104,12 @@ impl Ring {
         next
     }
 
-    /// The frames of all the turns from `from` on, if it has some, and one prompt write would take them all.
-    pub fn prompt_tail(&self, from: TurnNumber) -> Option<&[u8]> {
-        let start = *self.starts.get(from.checked_sub(self.first)? as usize)?;
-        let before_newest = (self.starts.back()? - start) as usize;
-        (before_newest < PROMPT_WRITE_BYTES).then(|| &self.frames[start as usize..])
+    /// Whether it has the turns from `from` on, and one prompt write would take them all.
+    pub fn has_prompt_tail(&self, from: TurnNumber) -> bool {
+        let start = from.checked_sub(self.first).and_then(|it| self.starts.get(it as usize));
+        start
+            .zip(self.starts.back())
+            .is_some_and(|(start, newest)| ((newest - start) as usize) < PROMPT_WRITE_BYTES)
     }
 
     fn start_of(&self, index: usize) -> usize {

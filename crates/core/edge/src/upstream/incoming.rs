@@ -287,7 +287,7 @@ impl Edge {
         if turn.number() > feed.ring.next() || turn.number() == TurnNumber::MAX {
             return Err(Malformed::BadMessage);
         }
-        feed.push(now, turn);
+        feed.push(now, turn, &self.conns);
         self.counts.turns_received += 1;
         self.pass_on_newest_turn(now, key);
         Ok(())

@@ -89,7 +89,7 @@ impl Edge {
         if !is_next || !can_relay || feed.spec.is_none() {
             return;
         }
-        feed.push_relayed(now, turn);
+        feed.push_relayed(now, turn, &self.conns);
         self.routing.followers_ahead.insert((feed.match_id.cell(), feed.match_id.group()), host);
         self.counts.turns_relayed += 1;
         self.pass_on_newest_turn(now, key);

@@ -18,5 +18,6 @@ mod spectators;
 mod standby;
 mod streams;
 mod version_2;
+mod version_3;
 mod waits;
 mod withdrawals;

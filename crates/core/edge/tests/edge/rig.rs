@@ -125,6 +125,10 @@ pub struct Rig {
     pub log: Vec<Vec<u8>>,
     /// What the next clients connect over.
     pub carrier: SocketKind,
+    /// The version that they name.
+    pub version: u8,
+    /// Whether each turn is chained to the one before, and not to a link of zeros.
+    pub is_chained: bool,
     /// Whether the hosts open a feed for any match, and not only for the usual one.
     pub has_every_match: bool,
 
@@ -159,6 +163,8 @@ impl Rig {
             clients: Vec::new(),
             log: Vec::new(),
             carrier: SocketKind::Dedicated,
+            version: VERSION,
+            is_chained: false,
             has_every_match: false,
 
             fills_up: Vec::new(),
@@ -242,7 +248,10 @@ impl Rig {
         });
         let client = self.connect();
         let mut bytes = Vec::new();
-        frame::put(&mut bytes, &ClientMessage::Hello { version: VERSION, ticket: &ticket, start });
+        frame::put(
+            &mut bytes,
+            &ClientMessage::Hello { version: self.version, ticket: &ticket, start },
+        );
         if matches!(start, Start::Snapshot { .. }) {
             frame::put(&mut bytes, &ClientMessage::Loaded { turn: ANY_SNAPSHOT });
         }
@@ -263,7 +272,12 @@ impl Rig {
         let mut bytes = Vec::new();
         let mut turn = TurnWriter::new(&mut bytes, self.log.len() as u32);
         write(&mut turn);
-        turn.finish(Link::default());
+        turn.finish(
+            self.log
+                .last()
+                .filter(|_| self.is_chained)
+                .map_or(Link::default(), |it| Turn::parse(it).unwrap().link()),
+        );
         if let Host { feed: Some(feed), silent: false, .. } = self.hosts[self.leader] {
             self.host_says(self.leader, &ToEdge::Turn { feed, bytes: &bytes });
         }

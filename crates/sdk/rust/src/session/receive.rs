@@ -12,6 +12,7 @@ use ironfield_protocol::client::{
     TURNS_LOST, Welcome, turns_kept,
 };
 use ironfield_protocol::frame::{self, Malformed};
+use ironfield_protocol::lean::{self, ClientEnd};
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
 use ironfield_protocol::turn::{Event, Item, Turn};
 use ironfield_protocol::{Digest, Link, Time, TurnNumber};
@@ -75,9 +76,27 @@ impl Session {
         while self.partial(conn).is_some()
             && let Some(body) = frame::take(rest, SERVER_FRAME_MAX)?
         {
-            self.read_message(now, conn, frame::decode(body)?)?;
+            match lean::is_turn(body) && self.route.is_current(conn) {
+                true => self.read_lean_turn(now, conn, body)?,
+                false => self.read_message(now, conn, frame::decode(body)?)?,
+            }
         }
         Ok(())
+    }
+
+    /// If this fails, the next connection begins with that turn, and sends it whole.
+    fn read_lean_turn(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        body: &[u8],
+    ) -> Result<(), ProtocolViolation> {
+        let mut bytes = Vec::with_capacity(64 + 4 * body.len());
+        self.out
+            .lean
+            .rebuild(body, &mut bytes)
+            .inspect_err(|_| self.out.trace(now, || Trace::BadLeanTurn))?;
+        self.read_turn(now, conn, &Turn::parse(&bytes)?)
     }
 
     fn read_message(
@@ -92,7 +111,9 @@ impl Session {
         let welcomed = self.route.is_current(conn);
         match message {
             ServerMessage::Turn(bytes) if welcomed => {
-                self.read_turn(now, conn, &Turn::parse(bytes)?)?
+                let turn = Turn::parse(bytes)?;
+                self.out.lean.note(&turn);
+                self.read_turn(now, conn, &turn)?
             }
             ServerMessage::Turn(bytes) if was_standby => {
                 self.read_standby_turn(now, conn, &Turn::parse(bytes)?)?
@@ -207,6 +228,7 @@ impl Session {
         self.welcomes = self.welcomes.saturating_add(1);
         (self.spec, self.seat, self.head) = (Some(spec), seat, self.head.max(head));
         self.outbox.rewind(now);
+        self.out.lean = ClientEnd::new(seat);
         self.uploads = Uploads::default();
         self.smoothness.welcomed();
         if let Position::Undecided { start, download } = &mut self.position {

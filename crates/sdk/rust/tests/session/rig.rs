@@ -6,6 +6,7 @@ use ironfield_protocol::api::Pass;
 use ironfield_protocol::client::{
     ANY_SNAPSHOT, Action, Aside, ClientMessage, CloseReason, ServerMessage, Start, Welcome,
 };
+use ironfield_protocol::lean::ActionReader;
 use ironfield_protocol::turn::{Event, Input, Turn, TurnWriter};
 use ironfield_protocol::{EdgeAddress, Link, MatchId, MatchSpec, NodeId, Seat, Time, frame};
 use std::time::Duration;
@@ -33,7 +34,8 @@ impl Conn {
     }
 
     pub fn all_messages(&self) -> Vec<ClientMessage<'_>> {
-        frame::each(&self.wire).map(|body| frame::decode(body.unwrap()).unwrap()).collect()
+        let mut reader = ActionReader::default();
+        frame::each(&self.wire).map(|body| reader.read(body.unwrap()).unwrap()).collect()
     }
 
     pub fn asides(&self) -> Vec<Aside<'_>> {

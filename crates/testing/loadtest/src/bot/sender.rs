@@ -5,7 +5,7 @@
 
 use crate::clock;
 use crate::context::ShardContext;
-use crate::inputs::Cursor;
+use crate::inputs::{Cursor, Payload};
 use crate::plan::MatchPlan;
 use fastrand::Rng;
 use ironfield_client::Session;
@@ -29,7 +29,7 @@ pub struct InputSender {
     /// When the next input is due. An input that cannot be sent yet keeps this time, and the later
     /// ones wait behind it.
     intended_at: Time,
-    size: usize,
+    payload: Payload,
     first_seq: Option<InputSeq>,
     waiting: VecDeque<Sent>,
     /// A turn, and a time before which it cannot have closed, because it holds an input that was
@@ -58,7 +58,7 @@ impl InputSender {
             script: Script::new(seed, seat),
             period: match_plan.spec.period(),
             intended_at: Time::NEVER,
-            size: 0,
+            payload: Payload::Sized(0),
             first_seq: None,
             waiting: VecDeque::new(),
             anchor: None,
@@ -70,11 +70,11 @@ impl InputSender {
         self.draw_next(match_plan, context);
     }
 
-    /// Draws the time and size of the next input. During a surge the gaps between inputs shrink by
+    /// Draws the time and payload of the next input. During a surge the gaps between inputs shrink by
     /// the surge's factor.
     fn draw_next(&mut self, match_plan: &MatchPlan, context: &ShardContext) {
         let mut left_s;
-        (left_s, self.size) = context.plan.sources[match_plan.population].next(&mut self.cursor);
+        (left_s, self.payload) = context.plan.sources[match_plan.population].next(&mut self.cursor);
         loop {
             let (mut speed, mut changes_at) = (1.0, Time::NEVER);
             for surge in &match_plan.surges {
@@ -100,7 +100,7 @@ impl InputSender {
         context: &ShardContext,
     ) {
         while self.intended_at <= now.min(context.window.end())
-            && self.send(now, self.intended_at, self.size, session)
+            && self.send(now, self.intended_at, self.payload.clone(), session)
         {
             self.draw_next(match_plan, context);
         }
@@ -115,11 +115,17 @@ impl InputSender {
     }
 
     pub fn flood(&mut self, now: Time, session: &mut Session) {
-        while self.send(now, now, FLOOD_INPUT_BYTES, session) {}
+        while self.send(now, now, Payload::Sized(FLOOD_INPUT_BYTES), session) {}
     }
 
-    fn send(&mut self, now: Time, intended_at: Time, size: usize, session: &mut Session) -> bool {
-        let payload = self.script.order(size);
+    fn send(
+        &mut self,
+        now: Time,
+        intended_at: Time,
+        payload: Payload,
+        session: &mut Session,
+    ) -> bool {
+        let payload = payload.bytes(&mut self.script);
         let Ok(seq) = session.send(now, &payload) else { return false };
         self.first_seq.get_or_insert(seq);
         self.waiting.push_back(Sent { seq, intended_at, sent_at: now, payload });
@@ -213,7 +219,7 @@ mod tests {
             script: Script::new(0, Seat(0)),
             period: Duration::from_millis(100),
             intended_at: Time::NEVER,
-            size: 1,
+            payload: Payload::Sized(1),
             first_seq: Some(5),
             waiting: (5..8).map(sent).collect(),
             anchor: None,

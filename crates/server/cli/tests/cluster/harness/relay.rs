@@ -3,7 +3,7 @@
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::client::ServerMessage;
 use ironfield_protocol::turn::Turn;
-use ironfield_protocol::{TurnNumber, frame};
+use ironfield_protocol::{TurnNumber, frame, lean};
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, OnceLock};
@@ -51,12 +51,12 @@ impl Gate {
             io::copy(&mut from, &mut to).ok();
             to.shutdown(Shutdown::Both).ok();
         });
-        let (mut pending, mut buffer) = (Vec::new(), vec![0; 64 << 10]);
+        let (mut pending, mut buffer, mut last) = (Vec::new(), vec![0; 64 << 10], 0);
         while let read @ 1.. = edge.read(&mut buffer)? {
             pending.extend_from_slice(&buffer[..read]);
             let (mut rest, mut passed) = (&pending[..], 0);
             while let Some(body) = frame::take(&mut rest, usize::MAX).unwrap() {
-                if self.stops(body) {
+                if self.stops(body, &mut last) {
                     client.write_all(&pending[..passed])?;
                     self.opened.wait();
                     return Ok(());
@@ -68,8 +68,13 @@ impl Gate {
         Ok(())
     }
 
-    fn stops(&self, body: &[u8]) -> bool {
-        let ServerMessage::Turn(turn) = frame::decode(body).unwrap() else { return false };
-        self.opened.get().is_none() && Turn::parse(turn).unwrap().number() >= self.stops_at
+    /// `last` is the number of the connection's last turn.
+    fn stops(&self, body: &[u8], last: &mut TurnNumber) -> bool {
+        *last = match frame::decode(body) {
+            _ if lean::is_turn(body) => *last + 1,
+            Ok(ServerMessage::Turn(turn)) => Turn::parse(turn).unwrap().number(),
+            _ => return false,
+        };
+        self.opened.get().is_none() && *last >= self.stops_at
     }
 }
