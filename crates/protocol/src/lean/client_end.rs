@@ -1,9 +1,9 @@
 //! What a client keeps of one connection, to write lean actions and to rebuild lean turns.
 
 use super::actions::ActionReader;
+use super::check::split;
+use super::history::History;
 use super::item::{Item, Payload};
-use super::packing::History;
-use super::split;
 use crate::client::Action;
 use crate::frame::Malformed;
 use crate::limits::{INPUT_BYTES_MAX, TURN_BYTES_MAX};

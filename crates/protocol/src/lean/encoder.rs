@@ -1,8 +1,9 @@
 //! Makes a match's turns lean, once for all of an edge's clients.
 
+use super::check::{CHECK_BYTES, ESCAPE, split};
+use super::history::{History, WINDOW};
 use super::item::{Item, Payload};
-use super::packing::{History, Packer, WINDOW};
-use super::{CHECK_BYTES, ESCAPE, split};
+use super::packer::Packer;
 use crate::turn::{self, Input, Turn};
 use crate::{InputSeq, Seat, TurnNumber, frame};
 

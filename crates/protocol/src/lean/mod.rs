@@ -4,33 +4,20 @@
 //! `docs/protocol.md` has the layouts, and `journal/lean-turns.md` the reasons.
 
 mod actions;
+mod check;
 mod client_end;
 #[cfg(feature = "internal")]
 mod encoder;
+mod history;
 mod item;
-mod packing;
+#[cfg(feature = "internal")]
+mod packer;
 
 pub use actions::ActionReader;
+pub use check::is_turn;
 pub use client_end::ClientEnd;
 #[cfg(feature = "internal")]
 pub use encoder::{Encoder, put_without_own};
-
-/// How much of its link a lean turn carries.
-const CHECK_BYTES: usize = 4;
-
-/// Every other message of an edge has a tag below this. So a lean turn needs none, unless its check begins with
-/// such a byte. This one then goes in front.
-const ESCAPE: u8 = 31;
-
-/// Whether a frame from an edge holds a lean turn, and no [`ServerMessage`](crate::client::ServerMessage).
-pub fn is_turn(body: &[u8]) -> bool {
-    body.first() >= Some(&ESCAPE)
-}
-
-/// Splits a lean turn into its check and its items.
-fn split(body: &[u8]) -> Option<(&[u8; CHECK_BYTES], &[u8])> {
-    body.strip_prefix(&[ESCAPE]).unwrap_or(body).split_first_chunk()
-}
 
 #[cfg(all(test, feature = "internal"))]
 mod tests;

@@ -1,3 +1,4 @@
+use super::check::CHECK_BYTES;
 use super::*;
 use crate::client::{Action, ClientMessage};
 use crate::limits::{INPUT_BYTES_MAX, TURN_BYTES_MAX};
@@ -105,13 +106,13 @@ fn a_reader_that_begins_at_any_turn_rebuilds_all_that_rest_on_no_earlier_one() {
 fn a_payload_is_packed_against_a_history_of_any_length_and_garbage_never_panics() {
     let (rng, mut buffer) = (&mut Rng::with_seed(0), [0; INPUT_BYTES_MAX]);
     for len in (0..1400).flat_map(|len| [len; 20]) {
-        let (mut history, mut earlier) = (packing::History::default(), Vec::new());
+        let (mut history, mut earlier) = (history::History::default(), Vec::new());
         while earlier.len() < len {
             earlier.extend(payload(rng, &earlier));
         }
         earlier.truncate(len);
         earlier.chunks(rng.usize(1..1100)).for_each(|it| history.push(it));
-        let (payload, mut packer) = (payload(rng, &earlier), packing::Packer::default());
+        let (payload, mut packer) = (payload(rng, &earlier), packer::Packer::default());
         let Some(packed) = packer.pack(&payload, &history) else { continue };
         assert!((2..payload.len()).contains(&packed.len()));
         assert_eq!(history.unpack(packed, &mut buffer), Some(&payload[..]));
