@@ -39,6 +39,11 @@ pub struct Tuning {
     /// what that gains.
     pub budgets: bool,
     pub udp_sender: UdpSender,
+    /// The network devices on which players' packets are taken by XDP.
+    ///
+    /// That spares each packet the kernel's IP and UDP code. There are none by default, since it needs privileges and
+    /// bypasses the firewall. Name some where processor time limits an edge (journal/xdp.md).
+    pub xdp_devices: Vec<String>,
 }
 
 impl Default for Tuning {
@@ -50,6 +55,7 @@ impl Default for Tuning {
             memory_bytes: 512 << 20,
             budgets: true,
             udp_sender: UdpSender::default(),
+            xdp_devices: Vec::new(),
         }
     }
 }

@@ -6,7 +6,9 @@ use ironfield_core_edge::{ConnId, Stats};
 use ironfield_prefetch::Depth;
 use ironfield_protocol::Time;
 use ironfield_server_net::{Steering, UDP_BATCH, UdpSocket, clock};
-use ironfield_transport_udp::{Batch, Handle, ROUTED_KIND, SHARD_OFFSET, Server, ServerConfig};
+use ironfield_transport_udp::{
+    Batch, Ends, Handle, ROUTED_KIND, SHARD_OFFSET, Server, ServerConfig,
+};
 use mio::{Interest, Registry, Token};
 use std::io;
 use std::time::Duration;
@@ -41,10 +43,14 @@ pub fn bind(config: &mut Config, connections_max: usize) -> io::Result<Vec<Datag
     let Some(address) = &mut config.listen.udp else { return Ok(Vec::new()) };
     let steering = Steering { kind: ROUTED_KIND, offset: SHARD_OFFSET };
     let count = config.threads.min(u8::MAX.into());
-    let sockets = UdpSocket::bind(*address, count, steering, &config.faults).map_err(|error| {
-        io::Error::new(error.kind(), format!("cannot listen on UDP {address}: {error}"))
-    })?;
+    let mut sockets =
+        UdpSocket::bind(*address, count, steering, &config.faults).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot listen on UDP {address}: {error}"))
+        })?;
     *address = sockets[0].local_addr()?;
+    if !config.tuning.xdp_devices.is_empty() {
+        UdpSocket::attach_xdp(&mut sockets, steering, &config.tuning.xdp_devices)?;
+    }
     let (shards, node) = (sockets.len() as u8, config.membership.me().id.0.into());
     let serve = |(mut socket, shard): (UdpSocket, u8)| {
         socket.set_sender(config.tuning.udp_sender)?;
@@ -101,13 +107,20 @@ impl Datagrams {
     pub fn receive(&mut self, now: Time, mut sink: impl Sink) -> bool {
         let Datagrams { socket, server, .. } = self;
         let (began, before, mut packets) = (clock::now(), server.packets_of_clients(), 0);
-        let has_unread = (0..BATCHES_PER_SLICE).all(|_| {
-            let batch = socket.receive();
-            let is_full = batch.len() == UDP_BATCH;
-            packets += batch.len() as u32;
-            server.receive_each(now, batch, &mut ByOwner(&mut sink));
-            is_full
-        });
+        let sink = &mut ByOwner(&mut sink);
+        let mut drain = |receive_batch: &mut dyn FnMut() -> usize| {
+            (0..BATCHES_PER_SLICE).all(|_| {
+                let len = receive_batch();
+                packets += len as u32;
+                len == UDP_BATCH
+            })
+        };
+        let has_unread = if socket.has_xdp() {
+            drain(&mut || deliver(now, socket.receive_diverted(), server, sink))
+                | drain(&mut || receive_and_divert(now, socket, server, sink))
+        } else {
+            drain(&mut || deliver(now, socket.receive(), server, sink))
+        };
         let of_strangers = packets - (server.packets_of_clients() - before) as u32;
         if of_strangers > 0 {
             self.time_on_strangers += (clock::now() - began) * of_strangers / packets;
@@ -142,6 +155,37 @@ impl Datagrams {
         {}
         flush(&mut self.socket, &mut self.batch);
     }
+}
+
+/// Returns how many packets there were.
+fn deliver<'a>(
+    now: Time,
+    batch: impl ExactSizeIterator<Item = (Ends, &'a [u8])> + Clone,
+    server: &mut Server,
+    sink: &mut ByOwner<impl Sink>,
+) -> usize {
+    let len = batch.len();
+    server.receive_each(now, batch, sink);
+    len
+}
+
+/// Delivers a batch from the socket, and diverts the addresses from which a client that is being served has sent. So a
+/// stranger's packets always pass the firewall, and a flood of them crowds out no player's.
+fn receive_and_divert(
+    now: Time,
+    socket: &mut UdpSocket,
+    server: &mut Server,
+    sink: &mut ByOwner<impl Sink>,
+) -> usize {
+    let batch = socket.receive();
+    let len = batch.len();
+    let clients = Vec::from_iter(batch.filter_map(|packet @ (from, _)| {
+        let before = server.packets_of_clients();
+        deliver(now, std::iter::once(packet), server, sink);
+        (server.packets_of_clients() > before).then_some(from)
+    }));
+    clients.into_iter().for_each(|client| socket.divert(client));
+    len
 }
 
 fn flush_if_full(socket: &mut UdpSocket, batch: &mut Batch) {

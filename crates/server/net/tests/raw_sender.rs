@@ -2,47 +2,15 @@
 //! `sudo -E cargo test -p ironfield-server-net --test raw_sender -- --ignored`.
 #![cfg(target_os = "linux")]
 
+mod namespaces;
+
 use ironfield_server_net::{Faults, Steering, UdpSender, UdpSocket};
 use ironfield_transport_udp::{Batch, Ends};
-use std::fs::{self, File};
-use std::os::fd::AsRawFd;
-use std::time::{Duration, Instant};
+use namespaces::{Machine, until};
+use std::fs;
+use std::time::Duration;
 
 const BURST: usize = 50;
-
-/// A network namespace.
-struct Machine(File);
-
-impl Machine {
-    fn new() -> Machine {
-        // SAFETY: it concerns only this thread's network.
-        assert_eq!(unsafe { libc::unshare(libc::CLONE_NEWNET) }, 0, "this test needs root");
-        for check in
-            ["6/conf/default/accept_dad", "4/conf/default/rp_filter", "4/conf/all/rp_filter"]
-        {
-            fs::write(format!("/proc/sys/net/ipv{check}"), "0").unwrap();
-        }
-        Machine(File::open("/proc/thread-self/ns/net").unwrap())
-    }
-
-    /// Moves this thread there, and runs `ip` with each of the commands, which end with semicolons.
-    fn ip(&self, commands: &str) {
-        // SAFETY: as above.
-        assert_eq!(unsafe { libc::setns(self.0.as_raw_fd(), libc::CLONE_NEWNET) }, 0);
-        for command in commands.split_terminator(';') {
-            let status = std::process::Command::new("ip").args(command.split_whitespace()).status();
-            assert!(status.unwrap().success(), "ip {command}");
-        }
-    }
-
-    /// A number from the last line of one of its files in `/proc/net` that has this label.
-    fn count(&self, file: &str, label: &str, column: usize) -> usize {
-        self.ip("");
-        let text = fs::read_to_string(format!("/proc/thread-self/net/{file}")).unwrap();
-        let line = text.lines().rfind(|line| line.trim().starts_with(label));
-        line.map_or(0, |line| line.split_whitespace().nth(column).unwrap().parse().unwrap())
-    }
-}
 
 /// A server that has two links to a router, on which the client is too.
 struct Network {
@@ -61,7 +29,7 @@ struct Outcome {
 }
 
 fn add_link(server: &Machine, router: &Machine, n: usize) {
-    let namespace = format!("/proc/{}/fd/{}", std::process::id(), router.0.as_raw_fd());
+    let namespace = router.path();
     server
         .ip(&format!("link add near{n} index 1{n} type veth peer name far{n} netns {namespace};"));
     for (machine, name, host) in [(router, "far", 2), (server, "near", 1)] {
@@ -132,21 +100,6 @@ impl Network {
             Outcome { arrived: BURST, by_socket: 0, by_link } if by_link[link] >= BURST => Ok(()),
             other => Err(other),
         });
-    }
-}
-
-/// The limit is only so that a broken test ends.
-#[track_caller]
-fn until<T, E: std::fmt::Debug>(what: &str, mut attempt: impl FnMut() -> Result<T, E>) -> T {
-    let began = Instant::now();
-    loop {
-        match attempt() {
-            Ok(done) => return done,
-            Err(last) => {
-                assert!(began.elapsed().as_secs() < 30, "gave up waiting until {what}: {last:?}")
-            }
-        }
-        std::thread::sleep(Duration::from_millis(20));
     }
 }
 

@@ -140,6 +140,7 @@ const COUNTERS: &[Description] = &[
         "Failures to accept a connection, such as for lack of descriptors",
     ),
     ("ironfield_edge_raw_datagrams_total", "UDP packets that the raw sender took from the socket"),
+    ("ironfield_edge_xdp_datagrams_total", "UDP packets that were received through XDP"),
     (
         "ironfield_edge_datagrams_unsent_total",
         "UDP packets that the kernel refused, as when its buffer is full",

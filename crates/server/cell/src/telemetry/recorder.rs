@@ -31,6 +31,7 @@ impl Metrics {
         metrics::counter!("ironfield_archive_objects_damaged_total").absolute(0);
         metrics::counter!("ironfield_edge_accept_errors_total").absolute(0);
         metrics::counter!("ironfield_edge_raw_datagrams_total").absolute(0);
+        metrics::counter!("ironfield_edge_xdp_datagrams_total").absolute(0);
         metrics::counter!("ironfield_edge_datagrams_unsent_total").absolute(0);
         metrics::counter!("ironfield_broadcast_bytes_total").absolute(0);
         metrics::counter!("ironfield_broadcast_requests_total", "status" => "200").absolute(0);

@@ -115,6 +115,10 @@ pub struct NodeArgs {
     /// CAP_NET_RAW and bypass this machine's firewall [default: socket]
     #[arg(long, value_name = "KIND", help_heading = "Tuning")]
     pub udp_sender: Option<ironfield_server_net::UdpSender>,
+    /// Take players' UDP packets from this network device with XDP; may be repeated. It costs less, needs CAP_BPF and
+    /// CAP_NET_ADMIN, and lets connected players bypass this machine's firewall
+    #[arg(long, value_name = "DEVICE", requires = "udp", help_heading = "Tuning")]
+    pub udp_xdp: Vec<String>,
     /// How often a busy edge thread wakes [default: 4000]
     #[arg(long, value_parser = value_parser!(u64).range(100..=50_000), help_heading = "Tuning")]
     pub edge_tick_us: Option<u64>,

@@ -148,6 +148,7 @@ impl NodeArgs {
         set(&mut tuning.tick, self.edge_tick_us.map(Duration::from_micros));
         set(&mut tuning.upstream_batch, self.upstream_batch_us.map(Duration::from_micros));
         set(&mut tuning.udp_sender, self.udp_sender);
+        tuning.xdp_devices.clone_from(&self.udp_xdp);
         set(&mut tuning.connections_max, self.connections_max.map(|count| count as usize));
         set(&mut tuning.memory_bytes, self.edge_memory_mib.map(|mib| (mib as usize) << 20));
         tuning.budgets = !self.no_budgets;

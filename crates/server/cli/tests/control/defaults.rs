@@ -59,6 +59,7 @@ fn the_counters_of_rare_events_are_served_before_the_first() {
     for name in [
         "edge_accept_errors_total",
         "edge_raw_datagrams_total",
+        "edge_xdp_datagrams_total",
         "edge_datagrams_unsent_total",
         "broadcast_bytes_total",
         "broadcast_requests_total{status=\"200\"}",

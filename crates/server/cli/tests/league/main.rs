@@ -1,6 +1,7 @@
 //! `ironfield league`, as a user runs it.
 
 mod verdict;
+mod xdp;
 
 use ironfield_loadtest::cluster::{Cluster, Launch, StallWatch};
 use std::path::{Path, PathBuf};

@@ -9,6 +9,7 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr, SocketAddrV6};
 use std::os::fd::AsRawFd;
 
+pub use super::diversion::Diversion;
 pub use super::raw::RawSender;
 
 /// The most packets that the kernel is given as one, to split as late as it can.

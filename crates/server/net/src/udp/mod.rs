@@ -3,6 +3,8 @@
 #[cfg(target_os = "linux")]
 mod control;
 #[cfg(target_os = "linux")]
+mod diversion;
+#[cfg(target_os = "linux")]
 mod linux;
 #[cfg(not(target_os = "linux"))]
 mod portable;
@@ -76,6 +78,7 @@ pub struct UdpSocket {
     incoming: Vec<Incoming>,
     messages: Box<sys::Messages>,
     raw: Option<sys::RawSender>,
+    diversion: Option<sys::Diversion>,
     wire_bytes: u64,
 }
 
@@ -116,6 +119,7 @@ impl UdpSocket {
                 incoming: Vec::new(),
                 messages: sys::Messages::new(address.ip()),
                 raw: None,
+                diversion: None,
                 wire_bytes: 0,
             });
         }
@@ -128,6 +132,31 @@ impl UdpSocket {
         self.raw =
             (kind != Sender::Socket).then(|| sys::RawSender::start(local, kind)).transpose()?;
         Ok(())
+    }
+
+    /// Attaches a program to each of `devices`, which takes the packets of [diverted](Self::divert) clients before the
+    /// kernel's IP code does. `sockets` are all those of one [`bind`](Self::bind). The programs last as long as they do.
+    pub fn attach_xdp(
+        sockets: &mut [UdpSocket],
+        steering: Steering,
+        devices: &[String],
+    ) -> io::Result<()> {
+        let local = sockets[0].local_addr()?;
+        let diversions = sys::Diversion::attach(local, sockets.len(), steering, devices)?;
+        sockets.iter_mut().zip(diversions).for_each(|(socket, it)| socket.diversion = Some(it));
+        Ok(())
+    }
+
+    pub fn has_xdp(&self) -> bool {
+        self.diversion.is_some()
+    }
+
+    /// Has this client's routed packets come through [`receive_diverted`](Self::receive_diverted), past the firewall.
+    /// One that has long been silent may be forgotten, and its packets then come to the socket again.
+    pub fn divert(&mut self, client: Ends) {
+        if let Some(diversion) = &mut self.diversion {
+            diversion.add(client);
+        }
     }
 
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
@@ -147,10 +176,26 @@ impl UdpSocket {
 
     /// Reads one batch of packets. More may be waiting if it has [`BATCH`] of them.
     pub fn receive(&mut self) -> impl ExactSizeIterator<Item = (Ends, &[u8])> + Clone {
+        self.read(|it| drop(it.messages.receive(&it.socket, &mut it.inbox, &mut it.incoming)))
+    }
+
+    /// Like [`receive`](Self::receive), for the packets of diverted clients. Those wake no poller.
+    pub fn receive_diverted(&mut self) -> impl ExactSizeIterator<Item = (Ends, &[u8])> + Clone {
+        self.read(|it| {
+            if let Some(diversion) = &mut it.diversion {
+                diversion.receive(&mut it.inbox, &mut it.incoming);
+            }
+        })
+    }
+
+    fn read(
+        &mut self,
+        fill_inbox: fn(&mut UdpSocket),
+    ) -> impl ExactSizeIterator<Item = (Ends, &[u8])> + Clone {
         // A cut link loses all that has arrived, and keeps none for later.
         loop {
             self.incoming.clear();
-            self.messages.receive(&self.socket, &mut self.inbox, &mut self.incoming).ok();
+            fill_inbox(self);
             if self.incoming.is_empty() || self.faults.can_receive(Traffic::Client) {
                 break;
             }

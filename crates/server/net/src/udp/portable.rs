@@ -59,3 +59,24 @@ impl RawSender {
         match *self {}
     }
 }
+
+pub enum Diversion {}
+
+impl Diversion {
+    pub fn attach(
+        _: std::net::SocketAddr,
+        _: usize,
+        _: Steering,
+        _: &[String],
+    ) -> io::Result<Vec<Diversion>> {
+        Err(io::Error::new(ErrorKind::Unsupported, "XDP needs Linux"))
+    }
+
+    pub fn add(&mut self, _: ironfield_transport_udp::Ends) {
+        match *self {}
+    }
+
+    pub fn receive(&mut self, _: &mut [[u8; SLOT]], _: &mut Vec<Incoming>) {
+        match *self {}
+    }
+}
