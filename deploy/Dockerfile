@@ -18,7 +18,8 @@ WORKDIR /src
 COPY . .
 # `--build-arg IRONFIELD_COMMIT=$(git rev-parse --short HEAD)` lets each node say what it runs.
 ARG IRONFIELD_COMMIT
-RUN cargo build --profile dist --no-default-features --locked -p ironfield
+RUN rustup component add llvm-tools \
+    && LLVM_PROFDATA=$(rustc --print target-libdir)/../bin/llvm-profdata scripts/build-dist
 
 FROM debian:bookworm-slim
 # The Helm chart's scripts ask Kubernetes' API with curl and jq.

@@ -36,7 +36,8 @@ jobs:
     steps:
       - uses: actions/checkout@v4
       - uses: Swatinem/rust-cache@v2
-      - run: scripts/check-dist
+      - run: rustup component add llvm-tools
+      - run: LLVM_PROFDATA=$(rustc --print target-libdir)/../bin/llvm-profdata scripts/check-dist
 
   packaged-sdks:
     runs-on: ubuntu-latest
@@ -58,7 +59,8 @@ jobs:
     steps:
       - uses: actions/checkout@v4
       - uses: Swatinem/rust-cache@v2
-      - run: cargo test -p ironfield-server-net --test raw_sender -- --ignored
+      - run: cargo test -p ironfield-server-net --test raw_sender --test xdp -- --ignored
+      - run: cargo test -p ironfield --test league xdp -- --ignored
 
   dependencies:
     runs-on: ubuntu-latest

@@ -110,11 +110,8 @@ fn a_killed_host_leaves_nothing_attached_and_one_without_the_privilege_says_so()
     let mut host = Command::new("setpriv");
     host.args(["--bounding-set=-bpf,-sys_admin,-net_admin", BINARY, "host", FLAGS[0]]);
     host.args(["--id=9", "--udp=127.0.0.1:7400", "--archive=ironfield://127.0.0.1:1"]);
-    host.args([
-        "--api=127.0.0.1:7009",
-        "--peer-address=127.0.0.1:7109",
-        "--peer=9@127.0.0.1:7109@127.0.0.1:7009",
-    ]);
+    host.args(["--api=127.0.0.1:7009", "--peer-address=127.0.0.1:7109"]);
+    host.args([7, 8, 9].map(|id| format!("--peer={id}@127.0.0.1:710{id}@127.0.0.1:700{id}")));
     host.arg("--keys").arg(dir.path().join("keys")).arg("--data").arg(dir.path().join("9"));
     let printed = crate::expect_exit(2, host.output());
     assert!(printed.contains("CAP_BPF") && printed.contains("not permitted"), "{printed}");
