@@ -1,5 +1,6 @@
 //! A server's UDP socket, which reads and writes many packets in each system call.
 
+mod batch;
 #[cfg(target_os = "linux")]
 mod control;
 #[cfg(target_os = "linux")]
@@ -10,38 +11,27 @@ mod linux;
 mod portable;
 #[cfg(target_os = "linux")]
 mod raw;
+mod steering;
 
 #[cfg(target_os = "linux")]
 use linux as sys;
 #[cfg(not(target_os = "linux"))]
 use portable as sys;
 
+pub use batch::BATCH;
+pub use steering::Steering;
+
 use crate::{Faults, Traffic, wire_bytes};
+use batch::{Incoming, SLOT};
 use ironfield_transport_udp::{Batch, Ends};
 use socket2::{Domain, Socket, Type};
 use std::io;
 use std::net::SocketAddr;
 
-/// The most packets in one system call. With this many, the cost of the call itself no longer
-/// shows.
-pub const BATCH: usize = 64;
-
-/// The size of the buffer for one incoming packet. It is longer than any valid packet, so one that
-/// was truncated is never taken for whole. An odd number of cache lines spreads the slots over the cache's sets.
-const SLOT: usize = 19 * 64;
-
 /// The size of the kernel's send and receive buffers, which must hold a few milliseconds' packets
 /// of thousands of clients. Without `CAP_NET_ADMIN` the kernel grants no more than
 /// `net.core.rmem_max` and `wmem_max`.
 const KERNEL_BUFFER: usize = 8 << 20;
-
-/// How the kernel chooses among the sockets that share a port. A packet whose first byte is `kind`
-/// has its socket's number at `offset`. Other packets are spread by their sender's address.
-#[derive(Clone, Copy)]
-pub struct Steering {
-    pub kind: u8,
-    pub offset: usize,
-}
 
 /// How packets leave.
 ///
@@ -80,13 +70,6 @@ pub struct UdpSocket {
     raw: Option<sys::RawSender>,
     diversion: Option<sys::Diversion>,
     wire_bytes: u64,
-}
-
-/// One of the packets in the inbox.
-struct Incoming {
-    from: Ends,
-    slot: usize,
-    len: usize,
 }
 
 impl UdpSocket {

@@ -3,9 +3,9 @@
 //! A device has room for only one XDP program, and not every driver runs one. So the other hosts of a machine attach
 //! theirs to the next hook, TCX, which takes any number. The kernel has then made a buffer for the packet, and no more.
 
+use super::failure::{Failure, root_cause};
 use super::program::{self, Dialect, Maps};
-use super::{Failure, root_cause};
-use crate::udp::Steering;
+use crate::udp::steering::Steering;
 use aya::programs::links::{FdLink, LinkOrder};
 use aya::programs::tc::TcAttachOptions;
 use aya::programs::{Program, SchedClassifier, TcAttachType, Xdp, XdpMode};

@@ -4,18 +4,20 @@
 //! addresses and ports it has been given, so everything else still goes to the socket, and so does a packet for
 //! which its ring has no room.
 
+mod failure;
 mod flow;
 mod hook;
 mod instructions;
 mod program;
 
-use super::{BATCH, Incoming, SLOT, Steering};
+use super::batch::{BATCH, Incoming, SLOT};
+use super::steering::Steering;
 use aya::maps::{HashMap, Map, MapData, RingBuf};
 use aya::programs::links::FdLink;
 use aya_obj::generated::bpf_map_type::{self, *};
+use failure::{Failure, explain};
 use flow::Flow;
 use ironfield_transport_udp::Ends;
-use std::error::Error;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
@@ -29,8 +31,6 @@ const FLOWS_PER_THREAD: u32 = 1 << 16;
 
 /// The kernel lets a program use 64 maps, and two of ours are not rings.
 const THREADS_MAX: usize = 62;
-
-type Failure = Box<dyn Error>;
 
 /// One thread's end of the program.
 pub struct Diversion {
@@ -105,13 +105,4 @@ impl program::Maps {
             rings: (0..threads).map(ring).collect::<Result<_, _>>()?,
         })
     }
-}
-
-fn explain(what: &str, error: &dyn Error) -> io::Error {
-    io::Error::other(format!("{what}: {}", root_cause(error)))
-}
-
-/// The kernel's own answer, which `aya` wraps in the names of its calls.
-fn root_cause(error: &dyn Error) -> String {
-    error.source().map_or_else(|| error.to_string(), root_cause)
 }

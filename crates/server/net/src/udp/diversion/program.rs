@@ -8,7 +8,8 @@ use super::flow;
 use super::instructions::Size::{U8, U32};
 use super::instructions::Test::{Above, Below, Equal, Unequal};
 use super::instructions::*;
-use crate::udp::{SLOT, Steering};
+use crate::udp::batch::SLOT;
+use crate::udp::steering::Steering;
 use aya::maps::MapData;
 use aya_obj::generated::bpf_func_id::{self, BPF_FUNC_map_lookup_elem, BPF_FUNC_ringbuf_output};
 
