@@ -107,6 +107,7 @@ before the first release.
 | [standby](standby.md) | A player keeps a second connection, and asks there when a turn is late. |
 | [returning-host](returning-host.md) | A host that returns catches up under a budget, and no wait at an edge is endless. |
 | [pushed-turns](pushed-turns.md) | Survivors push turns to standbys, clients leave dead edges alone, and a lossy path uses both connections. |
+| [prediction](prediction.md) | The SDK guesses turns, and the room holds an input until the turn that it names. |
 | [jitter-buffer](jitter-buffer.md) | One late turn sets the playback delay, which then drains away. |
 | [sdk-packages](sdk-packages.md) | What the SDKs make public, how they are packaged, and a real game as a test. |
 | [web](web.md) | The browser SDK is a port, held to the Rust one by shared vectors. |

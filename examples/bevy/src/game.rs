@@ -1,6 +1,6 @@
 //! The simulated world. Each seat has one unit, which walks to wherever its player last pointed.
 
-use crate::lockstep::CurrentTurn;
+use crate::lockstep::Inputs;
 use bevy::prelude::*;
 use ironfield_client::protocol::{MatchSpec, StateHash};
 
@@ -12,11 +12,11 @@ pub struct Unit {
     target: [u8; 2],
 }
 
-pub fn apply_orders(turn: Res<CurrentTurn>, mut units: Query<&mut Unit>) {
-    for input in turn.0.turn().inputs() {
+pub fn apply_orders(inputs: Res<Inputs>, mut units: Query<&mut Unit>) {
+    for (seat, payload) in &inputs.0 {
         // An input is whatever bytes a player chose to send, so check it.
-        let Ok(target) = input.payload.try_into() else { continue };
-        for mut unit in units.iter_mut().filter(|unit| unit.seat == input.seat.0) {
+        let Ok(target) = payload[..].try_into() else { continue };
+        for mut unit in units.iter_mut().filter(|unit| unit.seat == *seat) {
             unit.target = target;
         }
     }

@@ -7,7 +7,7 @@ use bevy::app::ScheduleRunnerPlugin;
 use bevy::platform::cell::SyncCell;
 use bevy::prelude::*;
 use ironfield_client::{Client, Notice, Options};
-use lockstep::{Connection, Simulate};
+use lockstep::{Connection, Shown, perform_guesses, perform_requests};
 use std::time::Duration;
 
 const FRAME: Duration = Duration::from_millis(16);
@@ -16,12 +16,14 @@ const ORDERS: u8 = 120;
 fn main() -> Result<AppExit> {
     let pass = std::env::args().nth(1).ok_or("give a pass")?;
     let client = Client::connect(serde_json::from_str(&pass)?, Options::default())?;
-    Ok(App::new()
+    let (mut app, mut shown) = (App::new(), Shown::default());
+    lockstep::add_simulation(app.world_mut());
+    lockstep::add_simulation(&mut shown.0);
+    Ok(app
         .add_plugins(ScheduleRunnerPlugin::run_loop(FRAME))
         .insert_resource(Connection(SyncCell::new(client)))
-        // Chaining fixes the order of the systems, which Bevy would otherwise be free to choose.
-        .add_systems(Simulate, (game::apply_orders, game::walk).chain())
-        .add_systems(Update, (lockstep::perform_requests, give_orders, show_notices).chain())
+        .insert_resource(shown)
+        .add_systems(Update, (perform_requests, give_orders, perform_guesses, show_notices).chain())
         .run())
 }
 
@@ -38,13 +40,19 @@ fn give_orders(mut connection: ResMut<Connection>, mut given: Local<u8>) {
     }
 }
 
-fn show_notices(mut connection: ResMut<Connection>, mut exit: MessageWriter<AppExit>) {
+fn show_notices(
+    mut connection: ResMut<Connection>,
+    mut shown: ResMut<Shown>,
+    mut exit: MessageWriter<AppExit>,
+) {
     let client = connection.0.get();
     while let Some(notice) = client.next_notice() {
         match notice {
             Notice::Connected { node, .. } => println!("connected to host {node}"),
             Notice::InputSaved { seq } => println!("saved {seq}"),
             Notice::Ended => {
+                println!("shown {}", game::hash(&mut shown.0));
+                println!("predicted {}", client.prediction_stats().inputs_on_target);
                 println!("ended {}", client.final_hash().unwrap_or_default());
                 exit.write(AppExit::Success);
             }

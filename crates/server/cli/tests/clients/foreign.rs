@@ -498,8 +498,10 @@ fn bevy_plays_through_a_killed_host() {
     assert_eq!(clients[2].said("restored").len(), 1);
     for client in &clients {
         assert_eq!(client.said("ended"), clients[0].said("ended"));
+        assert_eq!(client.said("shown"), clients[0].said("shown"));
         assert!(client.said("OutOfSync").is_empty());
     }
+    assert!(clients[..2].iter().all(|player| player.said("predicted") != ["0"]));
 }
 
 #[test]
