@@ -109,6 +109,7 @@ before the first release.
 | [pushed-turns](pushed-turns.md) | Survivors push turns to standbys, clients leave dead edges alone, and a lossy path uses both connections. |
 | [prediction](prediction.md) | The SDK guesses turns, and the room holds an input until the turn that it names. |
 | [jitter-buffer](jitter-buffer.md) | One late turn sets the playback delay, which then drains away. |
+| [engines](engines.md) | C and C# get replays and rulings through callbacks, and the C# declarations are generated. |
 | [sdk-packages](sdk-packages.md) | What the SDKs make public, how they are packaged, and a real game as a test. |
 | [web](web.md) | The browser SDK is a port, held to the Rust one by shared vectors. |
 | [hidden-tabs](hidden-tabs.md) | In a hidden tab, a worker keeps time for the client and the runner. |

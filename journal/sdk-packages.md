@@ -26,7 +26,7 @@ The SDK's only Linux-specific code binds a source address for load tests, and is
 standard library for Windows or macOS, so portability rests on reading the code until the GitHub workflow has run.
 
 We did not mark the SDK's enums `#[non_exhaustive]`. The C binding matches on them exhaustively, which is how the
-compiler reports a notice that the binding lacks. A test compares the C# enums with the C header for the same reason.
+compiler reports a notice that the binding lacks. The C# enums are [generated](engines.md).
 
 ## The C library's SONAME
 

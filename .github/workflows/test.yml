@@ -78,3 +78,5 @@ jobs:
       - uses: actions/checkout@v4
       - uses: dtolnay/rust-toolchain@1.95.0
       - run: cargo build --locked -p ironfield-client -p ironfield-client-c
+      - if: matrix.os == 'macos-latest'
+        run: rustup target add aarch64-apple-ios && scripts/package-sdks unity --target aarch64-apple-ios

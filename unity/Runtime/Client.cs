@@ -5,33 +5,52 @@ namespace Ironfield
 {
     /// <summary>
     /// A player's or a spectator's connection to one match. It connects, fails over and resends by
-    /// itself. It has no thread and never calls back, so call <see cref="TryNextRequest"/> on every
+    /// itself. It has no thread, so call <see cref="TryNextRequest"/> on every
     /// frame, in menus and pauses too. Only one thread may use a client at a time.
     /// </summary>
-    public sealed class Client : IDisposable
+    public sealed unsafe partial class Client : IDisposable
     {
         private readonly ClientHandle handle;
+        private readonly Callbacks lazyStates = new Callbacks { Save = encode => ((Func<byte[]>)encode)() };
 
         /// <summary>Starts joining a match, with a pass exactly as the HTTP API gave it.</summary>
         /// <exception cref="IronfieldException">The pass or the options are not valid.</exception>
         public Client(string passJson, Options options = null)
         {
             options = options ?? new Options();
-            var native = options.ToNative();
-            uint flags = (options.Standby ? 0 : Native.NoStandby) | (options.Resync ? 0 : Native.NoResync);
-            byte[] build = options.Build == null ? null : Native.ToCString(options.Build);
-            handle = Native.ironfield_connect_as_build(Native.ToCString(passJson), ref native, flags, build);
-            if (handle.IsInvalid) throw new IronfieldException(Native.LastError());
+            string name = options.Transport == Transport.Auto ? null : options.Transport.ToString().ToLowerInvariant();
+            fixed (byte* pass = Native.ToCString(passJson), transport = Native.ToCString(name), trust = Native.ToCString(options.TrustPem), build = Native.ToCString(options.Build))
+            {
+                var native = new NativeOptions
+                {
+                    transport = transport,
+                    trust_pem = trust,
+                    no_jitter_buffer = Native.ToByte(!options.JitterBuffer),
+                    from_seed = Native.ToByte(options.FromSeed),
+                };
+                handle = Native.ironfield_connect_as_build(pass, &native, options.Flags, build);
+            }
+            Native.Check(!handle.IsInvalid);
         }
 
         /// <summary>The client's current state and measurements.</summary>
-        public Status Status => Native.ironfield_status(handle);
+        public Status Status => new Status(Native.ironfield_status(handle));
+
+        /// <summary>The match's settings, or null until the match has been joined.</summary>
+        public MatchSpec Spec
+        {
+            get
+            {
+                NativeSpec native;
+                return Native.KeepAlive(Native.ironfield_spec(handle, &native) ? new MatchSpec(native) : null, handle);
+            }
+        }
 
         /// <summary>Whether the client has a standby connection, to use if a turn is late.</summary>
-        public bool HasStandby => Native.ironfield_has_standby(handle) != 0;
+        public bool HasStandby => Native.ironfield_has_standby(handle);
 
         /// <summary>The ping and lag of a seat, this client's own included. A spectator is told of none.</summary>
-        public SeatStats GetSeatStats(byte seat) => Native.ironfield_seat_stats(handle, seat);
+        public SeatStats GetSeatStats(byte seat) => new SeatStats(Native.ironfield_seat_stats(handle, seat));
 
         /// <summary>Why the client last stopped trying. The notice <c>Failed</c> sets it.</summary>
         public string Failure { get; private set; }
@@ -43,8 +62,14 @@ namespace Ironfield
         /// The game's hash after the turn that held <c>Ending</c>, or null until that turn has been
         /// played. This is the hash that the server records in <c>final_hashes</c>.
         /// </summary>
-        public ulong? FinalHash =>
-            Native.ironfield_final_hash(handle, out ulong hash) != 0 ? hash : (ulong?)null;
+        public ulong? FinalHash
+        {
+            get
+            {
+                ulong hash;
+                return Native.ironfield_final_hash(handle, &hash) ? hash : (ulong?)null;
+            }
+        }
 
         /// <summary>
         /// Does the pending network I/O, and gets the next thing that the game must do. Call it until
@@ -52,19 +77,21 @@ namespace Ironfield
         /// </summary>
         public bool TryNextRequest(out Request request)
         {
-            bool found = Native.ironfield_next_request(handle, out Native.Request native) != 0;
+            lazyStates.Rethrow();
+            NativeRequest native;
+            bool found = Native.ironfield_next_request(handle, &native);
             request = found ? new Request(native) : null;
-            // The finaliser must not free the native bytes while they are being copied.
-            GC.KeepAlive(handle);
-            return found;
+            return Native.KeepAlive(found, handle);
         }
 
         /// <summary>Gets the oldest unread notice. A game may ignore them and stay in sync.</summary>
         public bool TryNextNotice(out Notice notice)
         {
-            if (Native.ironfield_next_notice(handle, out notice) == 0) return false;
-            if (notice.Kind == NoticeKind.Failed) Failure = Native.LastError();
-            return true;
+            var native = default(NativeNotice);
+            bool found = Native.ironfield_next_notice(handle, &native);
+            notice = new Notice(native, Native.ironfield_reason(handle));
+            if (found && notice.Kind == NoticeKind.Failed) Failure = Native.LastError();
+            return found;
         }
 
         /// <summary>Blocks until there may be a request or a notice. It is for loops without frames.</summary>
@@ -74,24 +101,32 @@ namespace Ironfield
         /// Queues an input of up to 1,024 bytes, and gives the sequence number by which notices will
         /// name it. Do not apply it yet: it comes back in a turn, like everyone else's.
         /// </summary>
-        public SendResult Send(byte[] payload, out uint sequence) =>
-            Native.ironfield_send(handle, payload, (UIntPtr)payload.Length, out sequence);
+        public SendResult Send(byte[] payload, out uint sequence)
+        {
+            sequence = 0;
+            fixed (byte* bytes = payload)
+            fixed (uint* number = &sequence)
+                return Native.ironfield_send(handle, bytes, (UIntPtr)payload.Length, number);
+        }
 
         /// <summary>
         /// Sends up to 256 bytes to the players who now hold these seats, even in a pause or before the
         /// start. A signal may be lost. The result is <c>Backlog</c> if this seat has sent over ten a
         /// second, and <c>NotJoined</c> between connections.
         /// </summary>
-        public SendResult Signal(byte[] seats, byte[] payload) =>
-            Native.ironfield_signal(handle, seats, (UIntPtr)seats.Length, payload, (UIntPtr)payload.Length);
+        public SendResult Signal(byte[] seats, byte[] payload)
+        {
+            fixed (byte* to = seats, bytes = payload)
+                return Native.ironfield_signal(handle, to, (UIntPtr)seats.Length, bytes, (UIntPtr)payload.Length);
+        }
 
         /// <summary>Gets the oldest unread signal.</summary>
         public bool TryNextSignal(out Signal signal)
         {
-            bool found = Native.ironfield_next_signal(handle, out Native.Signal native) != 0;
+            NativeSignal native;
+            bool found = Native.ironfield_next_signal(handle, &native);
             signal = found ? new Signal(native) : default(Signal);
-            GC.KeepAlive(handle);
-            return found;
+            return Native.KeepAlive(found, handle);
         }
 
         /// <summary>Answers a <c>Hash</c> request with the world's hash after that turn.</summary>
@@ -107,21 +142,38 @@ namespace Ironfield
         {
             if (names.Length != hashes.Length) throw new IronfieldException("each part needs one name and one hash");
             IntPtr[] texts = Array.ConvertAll(names, Marshal.StringToCoTaskMemUTF8);
-            byte kept = Native.ironfield_report_parts(handle, turn, hash, texts, hashes, (UIntPtr)texts.Length);
+            bool kept;
+            fixed (IntPtr* firstName = texts)
+            fixed (ulong* firstHash = hashes)
+                kept = Native.ironfield_report_parts(handle, turn, hash, (byte**)firstName, firstHash, (UIntPtr)texts.Length);
             Array.ForEach(texts, Marshal.FreeCoTaskMem);
-            if (kept == 0 && !Status.IsOver) throw new IronfieldException(Native.LastError());
+            Native.Check(kept || Status.IsOver);
         }
 
         /// <summary>Answers a <c>Save</c> request with the world's hash and bytes.</summary>
-        public void Save(uint turn, ulong hash, byte[] state) =>
-            Native.ironfield_save(handle, turn, hash, state, (UIntPtr)state.Length);
+        public void Save(uint turn, ulong hash, byte[] state)
+        {
+            fixed (byte* bytes = state) Native.ironfield_save(handle, turn, hash, bytes, (UIntPtr)state.Length);
+        }
+
+        /// <summary>
+        /// The same, but the client keeps a function instead of the bytes. That saves memory if a world is much smaller
+        /// than its bytes. It must return the same bytes every time, and not use the client. If it throws in a later call,
+        /// <see cref="TryNextRequest"/> passes that on.
+        /// </summary>
+        public void SaveLazily(uint turn, ulong hash, Func<byte[]> encode)
+        {
+            if (encode == null) throw new ArgumentNullException(nameof(encode));
+            Native.ironfield_save_lazily(handle, turn, hash, lazyStates.Lend(encode), Callbacks.SaveWorld, Callbacks.DestroyWorld);
+            lazyStates.Rethrow();
+        }
 
         /// <summary>Answers a <c>Restore</c> request with the world's hash, or null if it did not load.</summary>
         public void Restored(ulong? hash) =>
-            Native.ironfield_restored(handle, Native.ToByte(hash.HasValue), hash ?? 0);
+            Native.ironfield_restored(handle, hash.HasValue, hash ?? 0);
 
         /// <summary>Votes to pause the match, or to resume it. The other players must agree.</summary>
-        public void WantPause(bool paused) => Native.ironfield_want_pause(handle, Native.ToByte(paused));
+        public void WantPause(bool paused) => Native.ironfield_want_pause(handle, paused);
 
         /// <summary>Says that the game is over. The match ends when the other players say so too.</summary>
         public void Finish() => Native.ironfield_finish(handle);
@@ -130,18 +182,22 @@ namespace Ironfield
         /// Says that the whole game is decided, and how. The match's result shows the outcome, which
         /// may be 1,024 bytes long, and whether the other players gave the same bytes.
         /// </summary>
-        public SendResult FinishWith(byte[] outcome) =>
-            Native.ironfield_finish_with(handle, outcome, (UIntPtr)outcome.Length);
+        public SendResult FinishWith(byte[] outcome)
+        {
+            fixed (byte* bytes = outcome) return Native.ironfield_finish_with(handle, bytes, (UIntPtr)outcome.Length);
+        }
 
         /// <summary>Gives up the seat for good, or stops watching. Keep polling until it is over, or the notice <c>LeaveRefused</c> comes.</summary>
         public void Leave() => Native.ironfield_leave(handle);
+
+        /// <summary>Disconnects and connects again, for example because the device has changed networks.</summary>
+        public void Reconnect() => Native.ironfield_reconnect(handle);
 
         /// <summary>Switches to a new pass for the same seat. A client that has failed tries again.</summary>
         /// <exception cref="IronfieldException">The pass is not valid, or is for another match or seat.</exception>
         public void Renew(string passJson)
         {
-            if (Native.ironfield_renew(handle, Native.ToCString(passJson)) == 0)
-                throw new IronfieldException(Native.LastError());
+            fixed (byte* pass = Native.ToCString(passJson)) Native.Check(Native.ironfield_renew(handle, pass));
         }
 
         /// <summary>Disconnects but keeps the seat, so a new client with the same pass can rejoin.</summary>
@@ -182,13 +238,15 @@ namespace Ironfield
         /// </summary>
         public string Build { get; set; }
 
-        internal Native.Options ToNative() => new Native.Options
-        {
-            Transport = Transport == Transport.Auto ? null : Transport.ToString().ToLowerInvariant(),
-            TrustPem = TrustPem,
-            NoJitterBuffer = Native.ToByte(!JitterBuffer),
-            FromSeed = Native.ToByte(FromSeed),
-        };
+        /// <summary>Whether the game does the network I/O itself, as <see cref="Client.TryNextEffect"/> tells it.</summary>
+        // It has no gain to measure. Off by default, since the game then does without UDP. Turn it on
+        // where a platform allows only its own sockets (journal/engines.md).
+        public bool OwnSockets { get; set; }
+
+        internal uint Flags =>
+            (Standby ? 0 : Native.IRONFIELD_NO_STANDBY)
+            | (Resync ? 0 : Native.IRONFIELD_NO_RESYNC)
+            | (OwnSockets ? Native.IRONFIELD_OWN_SOCKETS : 0);
     }
 
     /// <summary>How a client connects to an edge.</summary>
@@ -206,8 +264,8 @@ namespace Ironfield
         Udp,
     }
 
-    /// <summary>Thrown when a pass or an option is not valid.</summary>
-    public sealed class IronfieldException : Exception
+    /// <summary>Thrown when a pass, an option or a replay is not valid.</summary>
+    public class IronfieldException : Exception
     {
         internal IronfieldException(string message) : base(message) { }
     }

@@ -1,4 +1,4 @@
-// The declarations of ironfield.h, for P/Invoke. The structs must match it field for field.
+// What the classes share when they call the generated declarations of Native.g.cs.
 
 using System;
 using System.Runtime.InteropServices;
@@ -9,6 +9,7 @@ namespace Ironfield
     /// <summary>Owns a native client, and frees it even if the game forgets to.</summary>
     internal sealed class ClientHandle : SafeHandle
     {
+        [Preserve]
         public ClientHandle() : base(IntPtr.Zero, ownsHandle: true) { }
 
         public override bool IsInvalid => handle == IntPtr.Zero;
@@ -20,154 +21,67 @@ namespace Ironfield
         }
     }
 
-    internal static class Native
+    /// <summary>The same for a replay.</summary>
+    internal sealed class ReplayHandle : SafeHandle
     {
-        private const string Library = "ironfield_c";
+        [Preserve]
+        public ReplayHandle() : base(IntPtr.Zero, ownsHandle: true) { }
 
-        public const uint NoStandby = 1;
-        public const uint NoResync = 2;
+        public override bool IsInvalid => handle == IntPtr.Zero;
 
-        // A C `bool` is one byte, but .NET marshals `bool` as four, so this file uses `byte`.
-
-        [StructLayout(LayoutKind.Sequential)]
-        public struct Options
+        protected override bool ReleaseHandle()
         {
-            [MarshalAs(UnmanagedType.LPUTF8Str)] public string Transport;
-            [MarshalAs(UnmanagedType.LPUTF8Str)] public string TrustPem;
-            public byte NoJitterBuffer;
-            public byte FromSeed;
+            Native.ironfield_close_replay(handle);
+            return true;
         }
+    }
 
-        [StructLayout(LayoutKind.Sequential)]
-        public struct Request
-        {
-            public RequestKind Kind;
-            public uint Turn;
-            public ulong Seed;
-            public byte Seats;
-            public byte TurnHz;
-            public IntPtr Bytes;
-            public UIntPtr Length;
-            public IntPtr Items;
-            public UIntPtr ItemCount;
-        }
+    // Unity knows the next two attributes by their names, so this assembly needs nothing of Unity's.
 
-        [StructLayout(LayoutKind.Sequential)]
-        public struct Item
-        {
-            public ItemKind Kind;
-            public byte Seat;
-            public SeatSet Seats;
-            public uint Number;
-            public IntPtr Payload;
-            public UIntPtr Length;
-        }
+    /// <summary>Keeps Unity from stripping what only the marshaller calls.</summary>
+    internal sealed class PreserveAttribute : Attribute { }
 
-        [StructLayout(LayoutKind.Sequential)]
-        public struct Signal
-        {
-            public byte From;
-            public IntPtr Payload;
-            public UIntPtr Length;
-        }
+    /// <summary>Under IL2CPP, native code can call only static methods that have this.</summary>
+    internal sealed class MonoPInvokeCallbackAttribute : Attribute
+    {
+        public MonoPInvokeCallbackAttribute(Type signature) { }
+    }
 
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern ClientHandle ironfield_connect_as_build(
-            byte[] pass, ref Options options, uint flags, byte[] build);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern void ironfield_close(IntPtr client);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern IntPtr ironfield_error();
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern byte ironfield_has_seat(ref SeatSet seats, byte seat);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern IntPtr ironfield_connection_error(ClientHandle client);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern byte ironfield_next_request(ClientHandle client, out Request request);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern byte ironfield_next_notice(ClientHandle client, out Notice notice);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern void ironfield_wait(ClientHandle client, uint timeoutMs);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern SendResult ironfield_send(
-            ClientHandle client, byte[] payload, UIntPtr length, out uint sequence);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern SendResult ironfield_signal(
-            ClientHandle client, byte[] seats, UIntPtr seatCount, byte[] payload, UIntPtr length);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern byte ironfield_next_signal(ClientHandle client, out Signal signal);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern void ironfield_report(ClientHandle client, uint turn, ulong hash);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern byte ironfield_report_parts(
-            ClientHandle client, uint turn, ulong hash, IntPtr[] names, ulong[] hashes, UIntPtr count);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern void ironfield_save(
-            ClientHandle client, uint turn, ulong hash, byte[] state, UIntPtr length);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern void ironfield_restored(ClientHandle client, byte loaded, ulong hash);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern void ironfield_want_pause(ClientHandle client, byte paused);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern void ironfield_finish(ClientHandle client);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern SendResult ironfield_finish_with(
-            ClientHandle client, byte[] outcome, UIntPtr length);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern void ironfield_leave(ClientHandle client);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern byte ironfield_renew(ClientHandle client, byte[] pass);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern byte ironfield_final_hash(ClientHandle client, out ulong hash);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern byte ironfield_has_standby(ClientHandle client);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern SeatStats ironfield_seat_stats(ClientHandle client, byte seat);
-
-        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
-        public static extern Status ironfield_status(ClientHandle client);
-
+    internal static unsafe partial class Native
+    {
         public static byte ToByte(bool value) => value ? (byte)1 : (byte)0;
 
-        /// <summary>Encodes a C string. The default marshalling would not be UTF-8 on Windows.</summary>
-        public static byte[] ToCString(string text) => Encoding.UTF8.GetBytes(text + "\0");
+        public static byte[] ToCString(string text) => text == null ? null : Encoding.UTF8.GetBytes(text + "\0");
 
-        public static string FromCString(IntPtr text)
+        public static string FromCString(byte* text)
         {
+            if (text == null) return null;
             int length = 0;
-            while (Marshal.ReadByte(text, length) != 0) length++;
-            return Encoding.UTF8.GetString(Copy(text, (UIntPtr)length));
+            while (text[length] != 0) length++;
+            return Encoding.UTF8.GetString(text, length);
         }
 
-        public static string LastError() => FromCString(ironfield_error());
+        public static string LastError() => FromCString(Native.ironfield_error());
 
-        /// <summary>Copies native bytes, which are valid only until the next request.</summary>
-        public static byte[] Copy(IntPtr source, UIntPtr length)
+        /// <summary>Throws the library's last error, unless its call has succeeded.</summary>
+        public static void Check(bool succeeded)
         {
+            if (!succeeded) throw new IronfieldException(LastError());
+        }
+
+        /// <summary>Returns a copy of native data, and keeps the finaliser from freeing that data until it has been made.</summary>
+        public static T KeepAlive<T>(T copy, SafeHandle owner)
+        {
+            GC.KeepAlive(owner);
+            return copy;
+        }
+
+        /// <summary>Copies native bytes, which are valid only for a while.</summary>
+        public static byte[] Copy(byte* source, UIntPtr length)
+        {
+            if (length == UIntPtr.Zero) return Array.Empty<byte>();
             var bytes = new byte[(int)length];
-            if (bytes.Length > 0) Marshal.Copy(source, bytes, 0, bytes.Length);
+            Marshal.Copy((IntPtr)source, bytes, 0, bytes.Length);
             return bytes;
         }
     }

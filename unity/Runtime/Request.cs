@@ -1,41 +1,21 @@
+using System;
 using System.Collections.Generic;
-using System.Runtime.InteropServices;
 
 namespace Ironfield
 {
-    /// <summary>The kinds of thing that a game must do to stay in sync.</summary>
-    public enum RequestKind
-    {
-        /// <summary>Create the world from the seed and the setup, replacing any earlier world.</summary>
-        Begin,
-        /// <summary>Load the world from the bytes, and answer with <see cref="Client.Restored"/>.</summary>
-        Restore,
-        /// <summary>Apply the items in order, and advance the world by one turn.</summary>
-        Play,
-        /// <summary>Answer with <see cref="Client.Report"/>.</summary>
-        Hash,
-        /// <summary>Answer with <see cref="Client.Save"/>. Equal worlds must give equal bytes.</summary>
-        Save,
-    }
-
     /// <summary>Something that the game must do. It owns its data, so the game may keep it.</summary>
     public sealed class Request
     {
-        internal Request(Native.Request native)
+        internal unsafe Request(NativeRequest native)
         {
-            Kind = native.Kind;
-            Turn = native.Turn;
-            Seed = native.Seed;
-            Seats = native.Seats;
-            TurnHz = native.TurnHz;
-            Bytes = Native.Copy(native.Bytes, native.Length);
-            var items = new Item[(int)native.ItemCount];
-            for (int index = 0; index < items.Length; index++)
-            {
-                var address = native.Items + index * Marshal.SizeOf<Native.Item>();
-                items[index] = new Item(Marshal.PtrToStructure<Native.Item>(address));
-            }
-            Items = items;
+            Kind = native.kind;
+            Turn = native.turn;
+            Seed = native.seed;
+            Seats = native.seats;
+            TurnHz = native.turn_hz;
+            Suspends = native.suspends != 0;
+            Bytes = Native.Copy(native.bytes, native.len);
+            Items = Item.CopyAll(native.items, native.item_count);
         }
 
         /// <summary>What the game must do.</summary>
@@ -53,61 +33,33 @@ namespace Ironfield
         /// <summary>How many turns the match has in a second.</summary>
         public int TurnHz { get; }
 
-        /// <summary>The match's setup as UTF-8 for <c>Begin</c>, or the state for <c>Restore</c>.</summary>
+        /// <summary>Whether the turn holds the <c>Ending</c> of a match that was suspended, and so is meant to go on as a fork.</summary>
+        public bool Suspends { get; }
+
+        /// <summary>The match's setup as UTF-8 for <c>Begin</c>, the state for <c>Restore</c>, or the encoded turn for <c>Play</c>.</summary>
         public byte[] Bytes { get; }
 
         /// <summary>The turn's inputs and events, for <c>Play</c>.</summary>
         public IReadOnlyList<Item> Items { get; }
     }
 
-    /// <summary>The kinds of input and event that a turn can hold.</summary>
-    public enum ItemKind
-    {
-        /// <summary><c>Seat</c> sent <c>Payload</c>. <c>Number</c> is its sequence number.</summary>
-        Input,
-        /// <summary>Play begins, with <c>Seats</c> connected.</summary>
-        Started,
-        /// <summary><c>Seat</c> has joined late, or has come back after being dropped.</summary>
-        Joined,
-        /// <summary>The player of <c>Seat</c> has left for good.</summary>
-        Left,
-        /// <summary><c>Seat</c> has been away for too long. It may still come back.</summary>
-        Dropped,
-        /// <summary><c>Seats</c> are now the ones that are away or far behind.</summary>
-        Lagging,
-        /// <summary><c>Seats</c> are now the ones that vote for a pause, or for its end.</summary>
-        PauseAsked,
-        /// <summary>The match is paused.</summary>
-        Paused,
-        /// <summary>The pause is over.</summary>
-        Resumed,
-        /// <summary>A <c>Save</c> request follows, if this client's state is wanted.</summary>
-        SnapshotDue,
-        /// <summary>Hashes after turn <c>Number</c> differ. <c>Seats</c> are outside the majority.</summary>
-        Diverged,
-        /// <summary>
-        /// No later turn has inputs. <c>Number</c> is 0 if the matchmaker ended the match, 1 if its
-        /// players did, and 2 if it was abandoned.
-        /// </summary>
-        Ending,
-        /// <summary>This is the match's last turn.</summary>
-        Ended,
-        /// <summary>The backend has given <c>Seat</c> to a new player, whom <c>Payload</c> describes.</summary>
-        Assigned,
-        /// <summary>The backend sent <c>Payload</c>. No player can forge this.</summary>
-        BackendInput,
-    }
-
     /// <summary>One input or event in a turn. Properties that its kind does not use are 0.</summary>
     public struct Item
     {
-        internal Item(Native.Item native)
+        internal unsafe Item(NativeItem native)
         {
-            Kind = native.Kind;
-            Seat = native.Seat;
-            Seats = native.Seats;
-            Number = native.Number;
-            Payload = Native.Copy(native.Payload, native.Length);
+            Kind = native.kind;
+            Seat = native.seat;
+            Seats = new SeatSet(native.seats);
+            Number = native.number;
+            Payload = Native.Copy(native.payload, native.len);
+        }
+
+        internal static unsafe Item[] CopyAll(NativeItem* native, UIntPtr count)
+        {
+            var items = new Item[(int)count];
+            for (int at = 0; at < items.Length; at++) items[at] = new Item(native[at]);
+            return items;
         }
 
         /// <summary>What this item is.</summary>

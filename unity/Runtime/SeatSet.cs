@@ -1,25 +1,36 @@
 using System.Collections;
 using System.Collections.Generic;
-using System.Runtime.InteropServices;
 
 namespace Ironfield
 {
     /// <summary>A set of a match's seats. It lists them lowest first.</summary>
-    // Packed, because the C struct is 32 bytes with no alignment.
-    [StructLayout(LayoutKind.Sequential, Pack = 1)]
     public struct SeatSet : IEnumerable<int>
     {
         private const int Capacity = 256;
 
-        private readonly ulong a, b, c, d;
+        private readonly NativeSeats native;
+
+        internal SeatSet(NativeSeats native) => this.native = native;
 
         /// <summary>Whether the set has no seats.</summary>
-        public bool IsEmpty => (a | b | c | d) == 0;
+        public unsafe bool IsEmpty
+        {
+            get
+            {
+                NativeSeats seats = native;
+                for (int at = 0; at < Capacity / 8; at++)
+                {
+                    if (seats.bytes[at] != 0) return false;
+                }
+                return true;
+            }
+        }
 
         /// <summary>Whether <paramref name="seat"/> is in the set.</summary>
-        public bool Contains(int seat)
+        public unsafe bool Contains(int seat)
         {
-            return seat >= 0 && seat < Capacity && Native.ironfield_has_seat(ref this, (byte)seat) != 0;
+            NativeSeats seats = native;
+            return seat >= 0 && seat < Capacity && Native.ironfield_has_seat(&seats, (byte)seat);
         }
 
         /// <inheritdoc/>

@@ -3,10 +3,10 @@ namespace Ironfield
     /// <summary>A player's message for this seat. It is in no turn, so it must not change the game's world.</summary>
     public struct Signal
     {
-        internal Signal(Native.Signal native)
+        internal unsafe Signal(NativeSignal native)
         {
-            From = native.From;
-            Payload = Native.Copy(native.Payload, native.Length);
+            From = native.from;
+            Payload = Native.Copy(native.payload, native.len);
         }
 
         /// <summary>The seat that sent it.</summary>

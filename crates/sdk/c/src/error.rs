@@ -33,3 +33,23 @@ pub fn catch_panic<T>(work: impl FnOnce() -> T) -> Result<T, String> {
         format!("the SDK has a bug: {message}")
     })
 }
+
+/// Runs `work`. If it fails or panics, sets the error and returns `None`.
+pub fn attempt<T>(work: impl FnOnce() -> Result<T, String>) -> Option<T> {
+    catch_panic(work).flatten().map_err(set_error).ok()
+}
+
+/// Makes something that C will own, or sets the error and returns null.
+pub fn create<T>(make: impl FnOnce() -> Result<T, String>) -> *mut T {
+    attempt(make).map_or(std::ptr::null_mut(), |made| Box::into_raw(Box::new(made)))
+}
+
+/// # Safety
+/// `made` is null or came from `create`, and is not used again.
+pub unsafe fn destroy<T>(made: *mut T) {
+    if !made.is_null() {
+        // SAFETY: as the caller promises.
+        let made = unsafe { Box::from_raw(made) };
+        catch_panic(|| drop(made)).unwrap_or_else(set_error);
+    }
+}

@@ -6,57 +6,44 @@
 
 #![deny(missing_docs)]
 
+mod buffer;
+mod driver;
 mod error;
+mod game;
+mod guess;
+mod handle;
+mod limits;
 mod notice;
+mod own_sockets;
 mod parts;
+mod playback;
+mod pointers;
+mod referee;
+mod replay;
 mod request;
+mod seat_stats;
 mod seats;
 mod signal;
+mod spec;
 
-pub use notice::{IronfieldNotice, IronfieldNoticeKind, IronfieldSend, IronfieldStatus};
-pub use parts::ironfield_report_parts;
-pub use request::{IronfieldItem, IronfieldItemKind, IronfieldRequest, IronfieldRequestKind};
-pub use seats::{IronfieldSeatStats, IronfieldSeats, ironfield_has_seat, ironfield_seat_stats};
-pub use signal::{IronfieldSignal, ironfield_next_signal, ironfield_signal};
-
-use error::{catch_panic, set_error};
-use ironfield_client::protocol::Pass;
-use ironfield_client::{
-    Client, Config, Failure, Notice, Options, Request, SendError, Transport, Trust,
+pub use handle::IronfieldClient;
+pub use {
+    buffer::*, game::*, guess::*, limits::*, notice::*, own_sockets::*, parts::*, playback::*,
+    referee::*, replay::*, request::*, seat_stats::*, seats::*, signal::*, spec::*,
 };
+
+use driver::Driver;
+use error::set_error;
+use ironfield_client::protocol::{Pass, Time};
+use ironfield_client::{
+    Client, Config, Failure, Notice, Options, SavedState, SendError, Session, Transport, Trust,
+};
+use pointers::{read_bytes, read_text};
 use std::collections::BTreeSet;
-use std::ffi::{CStr, c_char};
+use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
 use std::sync::Mutex;
 use std::time::Duration;
-
-/// A player's or a spectator's connection to one match. It fails over and resends by itself.
-pub struct IronfieldClient {
-    client: Client,
-    /// The last request, kept alive because the struct given to C points into it.
-    request: Option<Request>,
-    items: Vec<IronfieldItem>,
-    /// The bytes of those items that the backend has caused.
-    announced: Vec<Vec<u8>>,
-    /// The bytes of the last signal.
-    signal: Vec<u8>,
-    /// Set by a panic, which may have left the client half changed. It is not driven again.
-    is_broken: bool,
-    /// The message of that panic or of a cut-off, until the game has been given it with a `FAILED` notice.
-    unreported_failure: Option<String>,
-}
-
-impl IronfieldClient {
-    /// Calls the client, unless it is broken. Returns `None` if it is, or if this call breaks it.
-    fn call<T>(&mut self, call: impl FnOnce(&mut Client) -> T) -> Option<T> {
-        if self.is_broken {
-            return None;
-        }
-        let outcome = catch_panic(|| call(&mut self.client));
-        self.is_broken = outcome.is_err();
-        outcome.map_err(|panic| self.unreported_failure = Some(panic)).ok()
-    }
-}
 
 /// Settings for `ironfield_connect`. A struct of all zeros gives the defaults.
 // No field may be added, even in the padding, which compiled programs leave uninitialised. A new
@@ -96,19 +83,11 @@ pub const IRONFIELD_NO_STANDBY: u32 = 1;
 // has a bug would play on in a wrong world. Turn it on to debug that world (journal/desyncs.md).
 pub const IRONFIELD_NO_RESYNC: u32 = 2;
 
-/// # Safety
-/// `text` is null, or ends with a zero.
-unsafe fn read_text<'a>(text: *const c_char) -> Option<&'a [u8]> {
-    // SAFETY: as the caller promises.
-    (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_bytes())
-}
-
-/// # Safety
-/// `bytes` is null, or points to `len` bytes.
-unsafe fn read_bytes<'a>(bytes: *const u8, len: usize) -> &'a [u8] {
-    // SAFETY: as the caller promises.
-    if bytes.is_null() { &[] } else { unsafe { std::slice::from_raw_parts(bytes, len) } }
-}
+/// A flag for `ironfield_connect_with_flags`: the client opens no socket, and gives the game its network I/O
+/// through `ironfield_next_effect`. The options `transport` and `trust_pem` then do nothing.
+// It has no gain to measure. Off by default, since the game then does without UDP. Turn it on where a
+// platform allows only its own sockets (journal/engines.md).
+pub const IRONFIELD_OWN_SOCKETS: u32 = 4;
 
 /// Keeps one copy of each build's name for the life of the process, which is normally of one build.
 fn intern(name: &[u8]) -> &'static str {
@@ -162,8 +141,8 @@ pub unsafe extern "C" fn ironfield_connect(
     unsafe { ironfield_connect_with_flags(pass_json, options, 0) }
 }
 
-/// The same as `ironfield_connect`, with further settings. `flags` is 0, or
-/// `IRONFIELD_NO_STANDBY` and `IRONFIELD_NO_RESYNC` joined with `|`.
+/// The same as `ironfield_connect`, with further settings. `flags` is 0, or any of
+/// `IRONFIELD_NO_STANDBY`, `IRONFIELD_NO_RESYNC` and `IRONFIELD_OWN_SOCKETS` joined with `|`.
 ///
 /// # Safety
 /// Every string ends with a zero.
@@ -194,7 +173,7 @@ pub unsafe extern "C" fn ironfield_connect_as_build(
         (read_text(pass_json), options.map(|given| read_options(given)), read_text(build))
     };
     let connect = || {
-        if flags & !(IRONFIELD_NO_STANDBY | IRONFIELD_NO_RESYNC) != 0 {
+        if flags & !(IRONFIELD_NO_STANDBY | IRONFIELD_NO_RESYNC | IRONFIELD_OWN_SOCKETS) != 0 {
             return Err(format!(
                 "the flags {flags:#x} include one that this library does not know"
             ));
@@ -203,20 +182,24 @@ pub unsafe extern "C" fn ironfield_connect_as_build(
         options.config.standby = flags & IRONFIELD_NO_STANDBY == 0;
         options.config.resync = flags & IRONFIELD_NO_RESYNC == 0;
         options.config.build = build.map(intern);
-        Client::connect(read_pass(pass)?, options).map_err(|error| error.to_string())
-    };
-    match catch_panic(connect).flatten().map_err(set_error) {
-        Ok(client) => Box::into_raw(Box::new(IronfieldClient {
-            client,
+        let driver = match flags & IRONFIELD_OWN_SOCKETS {
+            0 => Client::connect(read_pass(pass)?, options).map_err(|it| it.to_string())?.into(),
+            _ => Session::new(Time::ZERO, read_pass(pass)?, options.config).into(),
+        };
+        Ok(IronfieldClient {
+            driver,
             request: None,
-            items: Vec::new(),
-            announced: Vec::new(),
+            items: FlatItems::default(),
+            guess: None,
+            guessed_items: FlatItems::default(),
+            reason: IronfieldReason::None,
+            effect: Vec::new(),
             signal: Vec::new(),
             is_broken: false,
             unreported_failure: None,
-        })),
-        Err(()) => std::ptr::null_mut(),
-    }
+        })
+    };
+    error::create(connect)
 }
 
 /// Disconnects and frees the client, which may be null. A new client can still rejoin the seat.
@@ -226,11 +209,8 @@ pub unsafe extern "C" fn ironfield_connect_as_build(
 /// The client must not be used again.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ironfield_close(client: *mut IronfieldClient) {
-    if !client.is_null() {
-        // SAFETY: it came from `Box::into_raw`, and the caller gives it up.
-        let client = unsafe { Box::from_raw(client) };
-        catch_panic(|| drop(client)).unwrap_or_else(set_error);
-    }
+    // SAFETY: as the caller promises.
+    unsafe { error::destroy(client) }
 }
 
 /// Returns the last error on this thread, as UTF-8. It is valid until this thread's next call.
@@ -243,7 +223,7 @@ pub extern "C" fn ironfield_error() -> *const c_char {
 /// string is valid until this thread's next call.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_connection_error(client: &IronfieldClient) -> *const c_char {
-    set_error(client.client.last_error().map(ToString::to_string).unwrap_or_default());
+    set_error(client.driver.last_error());
     ironfield_error()
 }
 
@@ -254,17 +234,11 @@ pub extern "C" fn ironfield_next_request(
     client: &mut IronfieldClient,
     request: &mut MaybeUninit<IronfieldRequest>,
 ) -> bool {
-    client.request = client.call(Client::next_request).flatten();
-    let (Some(next), Some(spec)) = (&client.request, client.client.session().spec()) else {
+    client.request = client.drive(Driver::next_request).flatten();
+    let (Some(next), Some(spec)) = (&client.request, client.driver.session().spec()) else {
         return false;
     };
-    let flat = request::flatten(next, &mut client.items, &mut client.announced);
-    request.write(IronfieldRequest {
-        seed: spec.seed,
-        seats: spec.seats,
-        turn_hz: spec.turn_hz,
-        ..flat
-    });
+    request.write(client.items.flatten(spec, next));
     true
 }
 
@@ -277,10 +251,12 @@ pub extern "C" fn ironfield_next_notice(
 ) -> bool {
     if let Some(failure) = client.unreported_failure.take() {
         set_error(failure);
+        client.reason =
+            if client.is_broken { IronfieldReason::Bug } else { IronfieldReason::CutOff };
         notice.write(IronfieldNotice { kind: IronfieldNoticeKind::Failed, number: 0 });
         return true;
     }
-    let Some(next) = client.call(Client::next_notice).flatten() else { return false };
+    let Some(next) = client.drive(Driver::next_notice).flatten() else { return false };
     match next {
         Notice::Failed(cut_off @ Failure::CutOff { .. }) => {
             client.unreported_failure = Some(cut_off.to_string());
@@ -288,15 +264,22 @@ pub extern "C" fn ironfield_next_notice(
         Notice::Failed(failure) => set_error(failure),
         _ => {}
     }
+    client.reason = next.into();
     notice.write(next.into());
     true
+}
+
+/// Returns the reason for the last notice, if that was `FAILED`, `CUT_OFF` or `INPUT_REFUSED`.
+#[unsafe(no_mangle)]
+pub extern "C" fn ironfield_reason(client: &IronfieldClient) -> IronfieldReason {
+    client.reason
 }
 
 /// Blocks until there may be a request or a notice, or for `timeout_ms` at most. It is for programs
 /// that have no frame loop.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_wait(client: &mut IronfieldClient, timeout_ms: u32) {
-    client.call(|client| client.wait(Duration::from_millis(timeout_ms.into())));
+    client.drive(|driver| driver.wait(Duration::from_millis(timeout_ms.into())));
 }
 
 /// Queues an input. Unless `seq` is null, it receives the sequence number that notices will use.
@@ -313,7 +296,7 @@ pub unsafe extern "C" fn ironfield_send(
 ) -> IronfieldSend {
     // SAFETY: as the caller promises.
     let payload = unsafe { read_bytes(payload, len) };
-    match client.call(|client| client.send(payload)).unwrap_or(Err(SendError::Over)) {
+    match client.call(|session, now| session.send(now, payload)).unwrap_or(Err(SendError::Over)) {
         Ok(number) => {
             if let Some(seq) = seq {
                 seq.write(number);
@@ -330,7 +313,7 @@ pub unsafe extern "C" fn ironfield_send(
 /// Answers a `HASH` request with the world's hash after `turn`.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_report(client: &mut IronfieldClient, turn: u32, hash: u64) {
-    client.call(|client| client.report(turn, hash));
+    client.call(|session, now| session.report(now, turn, hash.into()));
 }
 
 /// Answers a `SAVE` request with the world's hash and bytes.
@@ -348,25 +331,47 @@ pub unsafe extern "C" fn ironfield_save(
 ) {
     // SAFETY: as the caller promises.
     let state = unsafe { read_bytes(state, len) }.to_vec();
-    client.call(|client| client.save(turn, hash, state));
+    client.call(|session, now| session.save(now, turn, hash.into(), state));
+}
+
+/// The same as `ironfield_save`, but the client keeps `world` instead of its bytes. That saves memory if a
+/// world is much smaller than its bytes. `world` is a copy that no longer changes, so that `save` always writes
+/// the same. The client calls `save` now and perhaps in later calls, and at last `destroy`.
+///
+/// # Safety
+///
+/// `world` must stay valid until it is destroyed. Neither function may use the client.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ironfield_save_lazily(
+    client: &mut IronfieldClient,
+    turn: u32,
+    hash: u64,
+    world: *mut c_void,
+    save: unsafe extern "C" fn(world: *mut c_void, state: *mut IronfieldBuffer),
+    destroy: unsafe extern "C" fn(world: *mut c_void),
+) {
+    let world = Owned { pointer: world, destroy: Some(destroy) };
+    // SAFETY: as the caller promises.
+    let encode = move || IronfieldBuffer::fill(|state| unsafe { save(world.get(), state) }).0;
+    client.call(|session, now| session.save(now, turn, hash.into(), SavedState::lazy(encode)));
 }
 
 /// Answers a `RESTORE` request with whether the state loaded, and the world's hash if it did.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_restored(client: &mut IronfieldClient, loaded: bool, hash: u64) {
-    client.call(|client| client.restored(loaded.then(|| hash.into())));
+    client.call(|session, now| session.restored(now, loaded.then(|| hash.into())));
 }
 
 /// Votes to pause the match, or to resume it. The other players must agree.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_want_pause(client: &mut IronfieldClient, paused: bool) {
-    client.call(|client| client.want_pause(paused));
+    client.call(|session, now| session.want_pause(now, paused));
 }
 
 /// Says that the game is over. The match ends when the other players say so too.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_finish(client: &mut IronfieldClient) {
-    client.call(Client::finish);
+    client.call(Session::finish);
 }
 
 /// Says that the whole game is decided, and how. The match's result shows `outcome`, which may be
@@ -383,7 +388,10 @@ pub unsafe extern "C" fn ironfield_finish_with(
 ) -> IronfieldSend {
     // SAFETY: as the caller promises.
     let outcome = unsafe { read_bytes(outcome, len) };
-    match client.call(|client| client.finish_with(outcome)).unwrap_or(Err(SendError::Over)) {
+    match client
+        .call(|session, now| session.finish_with(now, outcome))
+        .unwrap_or(Err(SendError::Over))
+    {
         Ok(()) => IronfieldSend::Queued,
         Err(error) => {
             set_error(error);
@@ -396,7 +404,14 @@ pub unsafe extern "C" fn ironfield_finish_with(
 /// notice `LEAVE_REFUSED` comes.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_leave(client: &mut IronfieldClient) {
-    client.call(Client::leave);
+    client.call(Session::leave);
+}
+
+/// Disconnects and connects again, for example because the device has changed networks. A client finds that out by
+/// itself too, but later.
+#[unsafe(no_mangle)]
+pub extern "C" fn ironfield_reconnect(client: &mut IronfieldClient) {
+    client.call(Session::reconnect);
 }
 
 /// Switches to a new pass for the same seat or spectator. A client that has failed tries again.
@@ -412,7 +427,8 @@ pub unsafe extern "C" fn ironfield_renew(
 ) -> bool {
     // SAFETY: as the caller promises.
     let pass = read_pass(unsafe { read_text(pass_json) });
-    let renewed = pass.map_err(set_error).ok().and_then(|pass| client.call(|it| it.renew(pass)));
+    let renewed =
+        pass.map_err(set_error).ok().and_then(|pass| client.call(|it, now| it.renew(now, pass)));
     renewed.is_some_and(|renewed| renewed.map_err(set_error).is_ok())
 }
 
@@ -424,19 +440,19 @@ pub extern "C" fn ironfield_final_hash(
     client: &IronfieldClient,
     hash: &mut MaybeUninit<u64>,
 ) -> bool {
-    client.client.final_hash().map(|found| hash.write(found.into())).is_some()
+    client.driver.session().final_hash().map(|found| hash.write(found.into())).is_some()
 }
 
 /// Returns whether the client has a standby connection, to use if a turn is late.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_has_standby(client: &IronfieldClient) -> bool {
-    client.client.stats().has_standby
+    client.driver.session().stats().has_standby
 }
 
 /// Returns the client's current state and measurements.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_status(client: &IronfieldClient) -> IronfieldStatus {
-    let status = IronfieldStatus::from(client.client.session());
+    let status = IronfieldStatus::from(client.driver.session());
     IronfieldStatus { over: status.over || client.is_broken, ..status }
 }
 
@@ -448,11 +464,11 @@ fn a_panic_fails_the_client_and_spares_the_game() {
     unsafe {
         let client = &mut *ironfield_connect(pass.as_ptr(), None);
         assert!(!ironfield_status(client).over);
-        client.call(|_| panic!("planted"));
+        client.drive(|_| panic!("planted"));
         assert!(ironfield_status(client).over);
         assert_eq!(ironfield_send(client, std::ptr::null(), 0, None), IronfieldSend::Over);
         assert!(ironfield_next_notice(client, &mut MaybeUninit::uninit()));
-        assert_eq!(CStr::from_ptr(ironfield_error()), c"the SDK has a bug: planted");
+        assert_eq!(std::ffi::CStr::from_ptr(ironfield_error()), c"the SDK has a bug: planted");
         ironfield_close(client);
     }
 }

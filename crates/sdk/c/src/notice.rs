@@ -1,5 +1,6 @@
 //! Notices, measurements and errors as plain C values.
 
+use ironfield_client::protocol::{CloseReason, Refusal};
 use ironfield_client::{Failure, Notice, SendError, Session};
 
 /// The kinds of news that a client has for the game's user interface.
@@ -55,6 +56,84 @@ pub struct IronfieldNotice {
     pub number: u32,
 }
 
+/// Why a client has failed, or an input was refused.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IronfieldReason {
+    /// This kind of notice has no reason.
+    None,
+    /// The match is over.
+    Ended,
+    /// The edge cannot reach the match.
+    Unreachable,
+    /// The edge has no capacity for the client.
+    Overloaded,
+    /// The client was silent, or did not read, for too long.
+    TimedOut,
+    /// A newer connection has the seat.
+    Displaced,
+    /// The client broke the protocol.
+    Malformed,
+    /// The edge does not speak the client's version.
+    BadVersion,
+    /// The pass is not valid, or has been revoked.
+    BadTicket,
+    /// The pass has expired. Get a new one from the backend, and renew the client with it.
+    ExpiredTicket,
+    /// The match never existed, or has gone to the archive.
+    NoSuchMatch,
+    /// No edge has a turn `number` that follows from those which this client was given.
+    BrokenChain,
+    /// The next turn that the client needs is on no disk of the servers.
+    TurnsLost,
+    /// The match was cut off.
+    CutOff,
+    /// The pass has no address to connect to.
+    NoEdges,
+    /// The SDK has a bug.
+    Bug,
+    /// The input is over 1,024 bytes.
+    TooLarge,
+    /// The seat has too many inputs that are not yet in a turn.
+    WindowFull,
+    /// An input with a higher number came first.
+    OutOfOrder,
+    /// The match needs another build of the game.
+    OtherBuild,
+}
+
+impl From<Notice> for IronfieldReason {
+    fn from(notice: Notice) -> IronfieldReason {
+        match notice {
+            Notice::InputRefused { why, .. } => match why {
+                Refusal::TooLarge => Self::TooLarge,
+                Refusal::WindowFull => Self::WindowFull,
+                Refusal::OutOfOrder => Self::OutOfOrder,
+            },
+            #[deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
+            Notice::Failed(failure) => match failure {
+                Failure::Closed(CloseReason::Ended) => Self::Ended,
+                Failure::Closed(CloseReason::Unreachable) => Self::Unreachable,
+                Failure::Closed(CloseReason::Overloaded) => Self::Overloaded,
+                Failure::Closed(CloseReason::TimedOut) => Self::TimedOut,
+                Failure::Closed(CloseReason::Displaced) => Self::Displaced,
+                Failure::Closed(CloseReason::Malformed) => Self::Malformed,
+                Failure::Closed(CloseReason::BadVersion) => Self::BadVersion,
+                Failure::Closed(CloseReason::BadTicket) => Self::BadTicket,
+                Failure::Closed(CloseReason::ExpiredTicket) => Self::ExpiredTicket,
+                Failure::Closed(CloseReason::NoSuchMatch) => Self::NoSuchMatch,
+                Failure::BrokenChain { .. } => Self::BrokenChain,
+                Failure::TurnsLost => Self::TurnsLost,
+                Failure::CutOff { .. } => Self::CutOff,
+                Failure::NoEdges => Self::NoEdges,
+                Failure::OtherBuild => Self::OtherBuild,
+                _ => unreachable!("the lint above has every failure listed"),
+            },
+            _ => Self::None,
+        }
+    }
+}
+
 impl From<Notice> for IronfieldNotice {
     #[deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
     fn from(notice: Notice) -> IronfieldNotice {
@@ -71,6 +150,7 @@ impl From<Notice> for IronfieldNotice {
             Notice::OutOfSync { turn } => (Kind::OutOfSync, turn),
             Notice::Ended => (Kind::Ended, 0),
             Notice::Failed(Failure::CutOff { turns }) => (Kind::CutOff, turns),
+            Notice::Failed(Failure::BrokenChain { turn }) => (Kind::Failed, turn),
             Notice::Failed(_) => (Kind::Failed, 0),
             Notice::Resyncing => (Kind::Resyncing, 0),
             Notice::Disputed { turn } => (Kind::Disputed, turn),

@@ -1,7 +1,8 @@
 //! The parts of a state, as C sees them.
 
+use crate::IronfieldClient;
 use crate::error::set_error;
-use crate::{IronfieldClient, read_text};
+use crate::pointers::read_text;
 use std::ffi::c_char;
 
 /// Adds named hashes for the parts of the world that has this `hash`, beside `ironfield_report` or
@@ -32,6 +33,6 @@ pub unsafe extern "C" fn ironfield_report_parts(
         set_error("a part's name is not UTF-8");
         return false;
     };
-    let kept = client.call(|client| client.report_parts(turn, hash, &parts));
+    let kept = client.call(|session, _| session.report_parts(turn, hash.into(), &parts));
     kept.is_some_and(|kept| kept.map_err(set_error).is_ok())
 }

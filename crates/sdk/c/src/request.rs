@@ -2,8 +2,8 @@
 
 use crate::IronfieldSeats;
 use ironfield_client::Request;
-use ironfield_client::protocol::turn::{Event, Item};
-use ironfield_client::protocol::{Seat, SeatSet};
+use ironfield_client::protocol::turn::{Event, Item, Turn};
+use ironfield_client::protocol::{MatchSpec, Seat, SeatSet};
 
 /// The kinds of thing that a game must do to stay in sync.
 #[repr(C)]
@@ -22,8 +22,8 @@ pub enum IronfieldRequestKind {
     Save,
 }
 
-/// Something that the game must do. Its pointers are valid until the next call to
-/// `ironfield_next_request` or `ironfield_close`.
+/// Something that the game must do. Its pointers are valid until the next request from the same
+/// client or replay, or until that is closed, or the replay is changed.
 #[repr(C)]
 pub struct IronfieldRequest {
     /// What the game must do.
@@ -36,6 +36,8 @@ pub struct IronfieldRequest {
     pub seats: u8,
     /// How many turns the match has in a second.
     pub turn_hz: u8,
+    /// Whether the turn holds the `ENDING` of a match that was suspended, and so is meant to go on as a fork.
+    pub suspends: bool,
     /// The setup for `BEGIN`, the state for `RESTORE`, or the encoded turn for `PLAY`. The bytes
     /// are not followed by a zero.
     pub bytes: *const u8,
@@ -101,36 +103,69 @@ pub struct IronfieldItem {
     pub len: usize,
 }
 
-/// Converts a request to its C form. The result points into all three arguments.
-pub(crate) fn flatten(
-    request: &Request,
-    items: &mut Vec<IronfieldItem>,
-    announced: &mut Vec<Vec<u8>>,
-) -> IronfieldRequest {
-    use IronfieldRequestKind as Kind;
-    items.clear();
-    announced.clear();
-    let (kind, turn, bytes) = match request {
-        Request::Begin { spec } => (Kind::Begin, 0, spec.setup.as_bytes()),
-        Request::Restore { turn, state } => (Kind::Restore, *turn, &state[..]),
-        Request::Play(saved) => {
-            let turn = saved.turn();
-            items.extend(turn.items().map(|item| flatten_item(item, announced)));
-            (Kind::Play, turn.number(), saved.bytes())
+impl IronfieldRequest {
+    /// A request with no items.
+    pub(crate) fn new(
+        spec: &MatchSpec,
+        kind: IronfieldRequestKind,
+        turn: u32,
+        bytes: &[u8],
+    ) -> Self {
+        IronfieldRequest {
+            kind,
+            turn,
+            seed: spec.seed,
+            seats: spec.seats,
+            turn_hz: spec.turn_hz,
+            suspends: false,
+            bytes: bytes.as_ptr(),
+            len: bytes.len(),
+            items: std::ptr::dangling(),
+            item_count: 0,
         }
-        Request::Hash { turn } => (Kind::Hash, *turn, &[][..]),
-        Request::Save { turn } => (Kind::Save, *turn, &[][..]),
-    };
-    IronfieldRequest {
-        kind,
-        turn,
-        seed: 0,
-        seats: 0,
-        turn_hz: 0,
-        bytes: bytes.as_ptr(),
-        len: bytes.len(),
-        items: items.as_ptr(),
-        item_count: items.len(),
+    }
+}
+
+/// The items of the last turn that C was given, and what they point to outside the turn's bytes.
+#[derive(Default)]
+pub(crate) struct FlatItems {
+    items: Vec<IronfieldItem>,
+    announced: Vec<Vec<u8>>,
+}
+
+impl FlatItems {
+    /// Converts a request to its C form. The result points into `self` and `request`.
+    pub fn flatten(&mut self, spec: &MatchSpec, request: &Request) -> IronfieldRequest {
+        use IronfieldRequestKind as Kind;
+        let (kind, turn, bytes) = match request {
+            Request::Begin { spec } => (Kind::Begin, 0, spec.setup.as_bytes()),
+            Request::Restore { turn, state } => (Kind::Restore, *turn, &state[..]),
+            Request::Play(saved) => return self.play(spec, &saved.turn()),
+            Request::Hash { turn } => (Kind::Hash, *turn, &[][..]),
+            Request::Save { turn } => (Kind::Save, *turn, &[][..]),
+        };
+        IronfieldRequest::new(spec, kind, turn, bytes)
+    }
+
+    /// A turn's items. They point into `self` and the turn's bytes.
+    pub fn of(&mut self, turn: &Turn) -> &[IronfieldItem] {
+        let FlatItems { items, announced } = self;
+        items.clear();
+        announced.clear();
+        items.extend(turn.items().map(|item| flatten_item(item, announced)));
+        items
+    }
+
+    /// The request to play a turn. It points into `self` and the turn's bytes.
+    pub fn play(&mut self, spec: &MatchSpec, turn: &Turn) -> IronfieldRequest {
+        let items = self.of(turn);
+        let is_ending = items.iter().any(|item| matches!(item.kind, IronfieldItemKind::Ending));
+        IronfieldRequest {
+            suspends: is_ending && turn.suspends(),
+            items: items.as_ptr(),
+            item_count: items.len(),
+            ..IronfieldRequest::new(spec, IronfieldRequestKind::Play, turn.number(), turn.bytes())
+        }
     }
 }
 

@@ -1,9 +1,10 @@
 //! Signals, as C sees them.
 
 use crate::error::set_error;
-use crate::{IronfieldClient, IronfieldSend, read_bytes};
+use crate::pointers::read_bytes;
+use crate::{IronfieldClient, IronfieldSend};
+use ironfield_client::SignalError;
 use ironfield_client::protocol::Seat;
-use ironfield_client::{Client, SignalError};
 use std::mem::MaybeUninit;
 
 /// A player's message for this seat. It is in no turn, so it must not change the game's world.
@@ -35,7 +36,9 @@ pub unsafe extern "C" fn ironfield_signal(
     // SAFETY: as the caller promises.
     let (seats, payload) = unsafe { (read_bytes(seats, seat_count), read_bytes(payload, len)) };
     let to = seats.iter().copied().map(Seat).collect();
-    let sent = client.call(|client| client.signal(to, payload)).unwrap_or(Err(SignalError::Over));
+    let sent = client
+        .call(|session, now| session.signal(now, to, payload))
+        .unwrap_or(Err(SignalError::Over));
     match sent.inspect_err(|error| set_error(error)) {
         Ok(()) => IronfieldSend::Queued,
         Err(SignalError::NotConnected) => IronfieldSend::NotJoined,
@@ -52,7 +55,9 @@ pub extern "C" fn ironfield_next_signal(
     client: &mut IronfieldClient,
     signal: &mut MaybeUninit<IronfieldSignal>,
 ) -> bool {
-    let Some(next) = client.call(Client::next_signal).flatten() else { return false };
+    let Some(next) = client.call(|session, _| session.next_signal()).flatten() else {
+        return false;
+    };
     client.signal = next.payload;
     let (payload, len) = (client.signal.as_ptr(), client.signal.len());
     signal.write(IronfieldSignal { from: next.from.0, payload, len });

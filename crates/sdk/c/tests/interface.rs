@@ -1,21 +1,7 @@
 use ironfield_c::*;
 use std::ffi::CStr;
 use std::mem::MaybeUninit;
-use std::path::Path;
 use std::ptr::null;
-
-#[test]
-fn the_header_is_what_the_code_generates() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let config = cbindgen::Config::from_file(root.join("cbindgen.toml")).unwrap();
-    let builder = cbindgen::Builder::new().with_config(config).with_src(root.join("src/lib.rs"));
-    let (mut generated, path) = (Vec::new(), root.join("include/ironfield.h"));
-    builder.generate().unwrap().write(&mut generated);
-    if std::env::var_os("BLESS").is_some() {
-        std::fs::write(&path, &generated).unwrap();
-    }
-    assert!(std::fs::read(path).unwrap() == generated, "run again with BLESS=1");
-}
 
 /// That is when a C++ static's destructor or an `atexit` handler runs.
 #[test]
@@ -96,4 +82,15 @@ fn bad_arguments_give_an_error_that_says_why() {
         assert!(error().starts_with("the pass is for another match"), "{}", error());
         ironfield_close(client);
     }
+}
+
+/// Programs that were compiled against an earlier header give the library these, or step through arrays of them.
+#[test]
+#[cfg(target_pointer_width = "64")]
+fn the_structs_of_the_released_header_keep_their_sizes() {
+    assert_eq!(size_of::<IronfieldRequest>(), 56);
+    assert_eq!(std::mem::offset_of!(IronfieldRequest, bytes), 24);
+    assert_eq!(size_of::<IronfieldItem>(), 64);
+    assert_eq!(size_of::<IronfieldNotice>(), 8);
+    assert_eq!(size_of::<IronfieldStatus>(), 64);
 }

@@ -242,8 +242,7 @@ impl Client {
         &self.session
     }
 
-    /// Gives a test the session's hooks, and sends whatever they queue.
-    #[cfg(feature = "test-hooks")]
+    /// Calls the session with the current time, and sends whatever that queues. It is for bindings to other languages.
     pub fn with_session<T>(&mut self, call: impl FnOnce(&mut Session, Time) -> T) -> T {
         self.call(call)
     }

@@ -1,6 +1,7 @@
 //! The clients in other languages: the C and C# examples, and the Python client that shares no code
 //! with the SDK. They play the same game and print the same lines, so each checks the others.
 
+use crate::compilers::{self, compile_c, compile_csharp};
 use crate::{Running, in_repository, start};
 use ironfield_client::{Client, Options, Request};
 use ironfield_loadtest::cluster::StallWatch;
@@ -16,6 +17,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
+const PLAY_CS: &str = "unity/Samples~/Play/Play.cs";
 const INPUTS: usize = 120;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -69,23 +71,6 @@ fn python_player(pass: &Pass) -> Player {
     )
 }
 
-fn compile_c(running: &Running) {
-    // Cargo puts the library beside this test.
-    let test = std::env::current_exe().unwrap();
-    let libraries = test.parent().unwrap().display();
-    let mut cc = Command::new("cc");
-    cc.current_dir(in_repository("crates/sdk/c"))
-        .args(["-std=c99", "-Wall", "-Wextra", "-Werror", "-Iinclude", "examples/play.c"])
-        .args([
-            &format!("-L{libraries}"),
-            &format!("-Wl,-rpath,{libraries}"),
-            "-lironfield_c",
-            "-o",
-        ])
-        .arg(running.dir.path().join("play"));
-    assert!(cc.status().unwrap().success());
-}
-
 fn c_player(running: &Running, pass: &Pass, transport: &str) -> Player {
     Player::spawn(&mut c_command(running, pass, transport))
 }
@@ -94,40 +79,13 @@ fn c_command(running: &Running, pass: &Pass, transport: &str) -> Command {
     // Names as well as numbers, so that the resolver has its turn.
     let pass = serde_json::to_string(pass).unwrap().replace("127.0.0.1", "localhost");
     let arguments = [&pass, &INPUTS.to_string(), transport, &running.cluster.access().trust_pem];
-    // Cargo's search path may lead to an older build of the library than the one beside this test.
-    let mut play = Command::new(running.dir.path().join("play"));
-    play.env_remove("LD_LIBRARY_PATH").args(arguments);
-    play
-}
-
-/// Compiles the Unity package's code, and its sample, with Mono. A public item without a
-/// documentation comment is a warning, and so fails the build.
-fn compile_csharp(running: &Running) {
-    let output = |name| running.dir.path().join(name).display().to_string();
-    let (library, docs) = (output("Ironfield.dll"), output("Ironfield.xml"));
-    for arguments in [
-        &["-target:library", &format!("-doc:{docs}"), &format!("-out:{library}"), "Runtime/*.cs"][..],
-        &[
-            &format!("-r:{library}"),
-            &format!("-out:{}", output("Play.exe")),
-            "Samples~/Play/Play.cs",
-        ],
-    ] {
-        let mut mcs = Command::new("mcs");
-        let status =
-            mcs.current_dir(in_repository("unity")).arg("-warnaserror").args(arguments).status();
-        assert!(status.expect("Mono's compiler is installed (apt install mono-mcs)").success());
-    }
+    compilers::c_command(running, "play", &arguments)
 }
 
 fn csharp_command(running: &Running, pass: &Pass, transport: &str) -> Command {
     let pass = serde_json::to_string(pass).unwrap();
     let arguments = [&pass, &INPUTS.to_string(), transport, &running.cluster.access().trust_pem];
-    let test = std::env::current_exe().unwrap();
-    let mut mono = Command::new("mono");
-    mono.env("LD_LIBRARY_PATH", test.parent().unwrap()).arg(running.dir.path().join("Play.exe"));
-    mono.args(arguments);
-    mono
+    compilers::csharp_command(running, "Play", &arguments)
 }
 
 /// Two players lose their edge, which is also their leader; then two spectators join from a
@@ -243,8 +201,8 @@ fn python_plays_through_every_order_and_through_a_pause_for_a_disconnection() {
 #[test]
 fn c_and_csharp_give_their_parts_after_a_divergence_and_python_plays_on() {
     let running = start(Transport::Tcp);
-    compile_c(&running);
-    compile_csharp(&running);
+    compile_c(&running, "play");
+    compile_csharp(&running, "Play", &[PLAY_CS]);
     let spec = MatchSpec { seats: 4, turn_hz: 30, ..MatchSpec::default() };
     let Created { status, passes } = running.api.create("parts", &spec).unwrap();
     let mut players = [
@@ -279,7 +237,7 @@ fn c_and_csharp_give_their_parts_after_a_divergence_and_python_plays_on() {
 #[test]
 fn c_and_python_play_each_other_through_a_killed_host() {
     let running = start(Transport::Tcp);
-    compile_c(&running);
+    compile_c(&running, "play");
     let spawn = |at, pass: &Pass| {
         if at == 0 { c_player(&running, pass, "tcp") } else { python_player(pass) }
     };
@@ -289,8 +247,8 @@ fn c_and_python_play_each_other_through_a_killed_host() {
 #[test]
 fn c_and_csharp_watch_a_broadcast() {
     let running = start(Transport::Tls);
-    compile_c(&running);
-    compile_csharp(&running);
+    compile_c(&running, "play");
+    compile_csharp(&running, "Play", &[PLAY_CS]);
     let spec = MatchSpec { turn_hz: 30, snapshot_every_turns: 20, ..MatchSpec::default() };
     let Created { status, passes } = running.api.create("broadcast", &spec).unwrap();
     let mut clients = Vec::from_iter(passes.iter().map(|pass| c_player(&running, pass, "tls")));
@@ -311,7 +269,7 @@ fn c_and_csharp_watch_a_broadcast() {
 fn c_plays_through_a_frozen_host_over_tls_and_over_websocket() {
     for (transport, name) in [(Transport::Tls, "tls"), (Transport::Websocket, "websocket")] {
         let running = start(transport);
-        compile_c(&running);
+        compile_c(&running, "play");
         let freeze = |host| running.cluster.signal(host, libc::SIGSTOP);
         play_through(&running, freeze, |_, pass| c_player(&running, pass, name));
     }
@@ -320,8 +278,8 @@ fn c_plays_through_a_frozen_host_over_tls_and_over_websocket() {
 #[test]
 fn csharp_and_c_play_each_other_through_a_killed_host_over_tls() {
     let running = start(Transport::Tls);
-    compile_c(&running);
-    compile_csharp(&running);
+    compile_c(&running, "play");
+    compile_csharp(&running, "Play", &[PLAY_CS]);
     let spawn = |at, pass: &Pass| {
         let command = if at == 0 { csharp_command } else { c_command };
         Player::spawn(&mut command(&running, pass, "tls"))
@@ -345,8 +303,8 @@ fn python_is_told_that_it_is_too_old_before_the_backends_first_input() {
 #[test]
 fn c_and_csharp_exchange_signals_and_get_what_the_backend_announces() {
     let running = start(Transport::Tls);
-    compile_c(&running);
-    compile_csharp(&running);
+    compile_c(&running, "play");
+    compile_csharp(&running, "Play", &[PLAY_CS]);
     let Created { status, passes } =
         running.post("/v1/matches", &json!({ "players": ["ann", null] }));
     let path = format!("/v1/matches/{}", status.id);
@@ -380,8 +338,8 @@ fn c_and_csharp_get_turns_through_their_standbys_unless_those_are_turned_off() {
 /// over.
 fn freeze_the_players_edge() -> (bool, bool) {
     let running = start(Transport::Tls);
-    compile_c(&running);
-    compile_csharp(&running);
+    compile_c(&running, "play");
+    compile_csharp(&running, "Play", &[PLAY_CS]);
     let spec = MatchSpec { seats: 4, turn_hz: 30, ..MatchSpec::default() };
     let mut passes = running.api.create("standby", &spec).unwrap().passes;
     // Everyone's first edge is one follower, so that an edge fails and the leader does not. The C
@@ -429,44 +387,6 @@ fn freeze_the_players_edge() -> (bool, bool) {
     (true, stalled)
 }
 
-/// The C# enums are written by hand, so a value that is added to the C ones could be forgotten.
-#[test]
-fn csharp_has_the_enum_values_and_functions_of_the_c_header() {
-    let read = |path: &str| std::fs::read_to_string(in_repository(path)).unwrap();
-    let header = read("crates/sdk/c/include/ironfield.h");
-    let csharp =
-        ["Native", "Notice", "Request"].map(|name| read(&format!("unity/Runtime/{name}.cs")));
-    let csharp = csharp.concat();
-    let values = |source: &str, name: &str, prefix: &str| -> Vec<String> {
-        let body = source.split_once(&format!("enum {name}")).unwrap().1.split_once('}').unwrap().0;
-        let code = body.lines().map(str::trim).filter(|line| !line.starts_with("//"));
-        let names = code.filter_map(|line| line.strip_suffix(','));
-        names.map(|name| name.replace('_', "").to_lowercase().replacen(prefix, "", 1)).collect()
-    };
-    for (in_c, in_csharp) in [
-        ("IronfieldRequestKind", "RequestKind"),
-        ("IronfieldItemKind", "ItemKind"),
-        ("IronfieldNoticeKind", "NoticeKind"),
-        ("IronfieldSend", "SendResult"),
-    ] {
-        let expected = values(&header, in_c, &in_c.to_lowercase());
-        assert!(!expected.is_empty());
-        assert_eq!(values(&csharp, in_csharp, ""), expected, "{in_csharp}");
-    }
-    for line in header.lines().filter(|line| !line.starts_with(['/', ' ', '#'])) {
-        let function = line.split_once('(').and_then(|(start, _)| start.rsplit([' ', '*']).next());
-        let is_superseded = |name| {
-            matches!(
-                name,
-                "ironfield_next_duty" | "ironfield_connect" | "ironfield_connect_with_flags"
-            )
-        };
-        if let Some(function) = function.filter(|&name| !is_superseded(name)) {
-            assert!(csharp.contains(&format!(" {function}(")), "Native.cs lacks {function}");
-        }
-    }
-}
-
 #[test]
 #[ignore = "compiles Bevy, which takes minutes"]
 fn bevy_plays_through_a_killed_host() {
@@ -507,7 +427,7 @@ fn bevy_plays_through_a_killed_host() {
 #[test]
 fn c_and_python_are_both_told_when_their_opponent_plays_another_game() {
     let running = start(Transport::Tcp);
-    compile_c(&running);
+    compile_c(&running, "play");
     for language in ["c", "python"] {
         let spec = MatchSpec { turn_hz: 60, ..MatchSpec::default() };
         let [own, other] = running.api.create(language, &spec).unwrap().passes.try_into().unwrap();

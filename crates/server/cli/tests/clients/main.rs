@@ -1,5 +1,7 @@
-//! Clients in Rust, C and Python, against clusters of real processes.
+//! Clients in Rust, C, C# and Python, against clusters of real processes.
 
+mod compilers;
+mod engines;
 mod foreign;
 mod guide;
 
