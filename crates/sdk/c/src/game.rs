@@ -1,7 +1,9 @@
 //! A game made of C functions, as the SDK's [`Game`].
 
+use crate::buffer::IronfieldBuffer;
 use crate::pointers::read_text;
-use crate::{FlatItems, IronfieldBuffer, IronfieldRequest, IronfieldSpec};
+use crate::request::{FlatItems, IronfieldRequest};
+use crate::spec::IronfieldSpec;
 use ironfield_client::Game;
 use ironfield_client::protocol::turn::Turn;
 use ironfield_client::protocol::{MatchSpec, StateHash};
@@ -90,7 +92,7 @@ pub(crate) unsafe fn with_game<T>(
         return Err("the game needs `begin`, `step`, `hash` and `save`".into());
     }
     // SAFETY: as the caller promises.
-    let build = unsafe { read_text(game.build) }.map(crate::intern);
+    let build = unsafe { read_text(game.build) }.map(crate::pointers::intern);
     let run = Rc::new(Run { game: *game, build, spec: spec.clone(), has_failed: Cell::new(false) });
     let outer = RUN.replace(Some(run.clone()));
     let done = work();

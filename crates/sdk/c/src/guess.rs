@@ -1,6 +1,7 @@
 //! Prediction, as C sees it.
 
-use crate::{IronfieldClient, IronfieldItem};
+use crate::handle::IronfieldClient;
+use crate::request::IronfieldItem;
 use ironfield_client::Guess;
 use std::mem::MaybeUninit;
 

@@ -38,11 +38,9 @@ use ironfield_client::protocol::{Pass, Time};
 use ironfield_client::{
     Client, Config, Failure, Notice, Options, SavedState, SendError, Session, Transport, Trust,
 };
-use pointers::{read_bytes, read_text};
-use std::collections::BTreeSet;
+use pointers::{intern, read_bytes, read_text};
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
-use std::sync::Mutex;
 use std::time::Duration;
 
 /// Settings for `ironfield_connect`. A struct of all zeros gives the defaults.
@@ -88,16 +86,6 @@ pub const IRONFIELD_NO_RESYNC: u32 = 2;
 // It has no gain to measure. Off by default, since the game then does without UDP. Turn it on where a
 // platform allows only its own sockets (journal/engines.md).
 pub const IRONFIELD_OWN_SOCKETS: u32 = 4;
-
-/// Keeps one copy of each build's name for the life of the process, which is normally of one build.
-fn intern(name: &[u8]) -> &'static str {
-    static NAMES: Mutex<BTreeSet<&str>> = Mutex::new(BTreeSet::new());
-    let (name, mut names) =
-        (String::from_utf8_lossy(name), NAMES.lock().expect("nothing here panics"));
-    let kept = names.get(&*name).copied().unwrap_or_else(|| name.into_owned().leak());
-    names.insert(kept);
-    kept
-}
 
 fn read_pass(json: Option<&[u8]>) -> Result<Pass, String> {
     ironfield_json::from_slice(json.unwrap_or_default())

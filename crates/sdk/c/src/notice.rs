@@ -112,16 +112,18 @@ impl From<Notice> for IronfieldReason {
             },
             #[deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
             Notice::Failed(failure) => match failure {
-                Failure::Closed(CloseReason::Ended) => Self::Ended,
-                Failure::Closed(CloseReason::Unreachable) => Self::Unreachable,
-                Failure::Closed(CloseReason::Overloaded) => Self::Overloaded,
-                Failure::Closed(CloseReason::TimedOut) => Self::TimedOut,
-                Failure::Closed(CloseReason::Displaced) => Self::Displaced,
-                Failure::Closed(CloseReason::Malformed) => Self::Malformed,
-                Failure::Closed(CloseReason::BadVersion) => Self::BadVersion,
-                Failure::Closed(CloseReason::BadTicket) => Self::BadTicket,
-                Failure::Closed(CloseReason::ExpiredTicket) => Self::ExpiredTicket,
-                Failure::Closed(CloseReason::NoSuchMatch) => Self::NoSuchMatch,
+                Failure::Closed(why) => match why {
+                    CloseReason::Ended => Self::Ended,
+                    CloseReason::Unreachable => Self::Unreachable,
+                    CloseReason::Overloaded => Self::Overloaded,
+                    CloseReason::TimedOut => Self::TimedOut,
+                    CloseReason::Displaced => Self::Displaced,
+                    CloseReason::Malformed => Self::Malformed,
+                    CloseReason::BadVersion => Self::BadVersion,
+                    CloseReason::BadTicket => Self::BadTicket,
+                    CloseReason::ExpiredTicket => Self::ExpiredTicket,
+                    CloseReason::NoSuchMatch => Self::NoSuchMatch,
+                },
                 Failure::BrokenChain { .. } => Self::BrokenChain,
                 Failure::TurnsLost => Self::TurnsLost,
                 Failure::CutOff { .. } => Self::CutOff,
@@ -210,7 +212,7 @@ pub struct IronfieldStatus {
     /// How many inputs have been queued and have not come back in a turn yet.
     pub inputs_waiting: u32,
     /// The seats that are away or far behind.
-    pub lagging: crate::IronfieldSeats,
+    pub lagging: crate::seats::IronfieldSeats,
     /// Whether the client has a connection to an edge.
     pub connected: bool,
     /// Whether the client has ended or failed.

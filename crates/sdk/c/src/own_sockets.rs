@@ -1,6 +1,6 @@
 //! The network I/O of a client whose game has sockets of its own.
 
-use crate::IronfieldClient;
+use crate::handle::IronfieldClient;
 use crate::pointers::read_bytes;
 use ironfield_client::{ConnId, Effect};
 use std::ffi::c_char;

@@ -1,7 +1,7 @@
 //! The parts of a state, as C sees them.
 
-use crate::IronfieldClient;
 use crate::error::set_error;
+use crate::handle::IronfieldClient;
 use crate::pointers::read_text;
 use std::ffi::c_char;
 

@@ -1,8 +1,9 @@
 //! Showing a replay with the requests of a live match, and seeking in it.
 
 use crate::pointers::read_bytes;
+use crate::replay::IronfieldReplay;
 use crate::replay::Playback;
-use crate::{IronfieldReplay, IronfieldRequest, IronfieldRequestKind};
+use crate::request::{IronfieldRequest, IronfieldRequestKind};
 use std::mem::MaybeUninit;
 
 /// How far apart the saved states are at first. That doubles whenever they outgrow `STATE_BYTES_MAX`.

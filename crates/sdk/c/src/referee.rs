@@ -1,7 +1,9 @@
 //! The check for determinism, and rulings on disputes, as C sees them.
 
 use crate::error::{attempt, create, destroy, set_error};
-use crate::{IronfieldGame, IronfieldReplay, IronfieldSeats, World, with_game};
+use crate::game::{IronfieldGame, World, with_game};
+use crate::replay::IronfieldReplay;
+use crate::seats::IronfieldSeats;
 use ironfield_client::{
     Nondeterminism, Ruling, adjudicate, adjudicate_regardless, check_determinism,
 };

@@ -2,7 +2,8 @@
 
 use crate::error::{attempt, create, destroy};
 use crate::pointers::{read_bytes, read_text};
-use crate::{FlatItems, IronfieldRequest, IronfieldSpec};
+use crate::request::{FlatItems, IronfieldRequest};
+use crate::spec::IronfieldSpec;
 use ironfield_client::protocol::replay::{BODY_BYTES_MAX, Codec, Header, Replay};
 use ironfield_client::protocol::turn::Turn;
 use std::collections::BTreeMap;

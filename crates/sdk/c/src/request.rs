@@ -1,6 +1,6 @@
 //! Requests and turns as flat structs, which every engine's bindings can read.
 
-use crate::IronfieldSeats;
+use crate::seats::IronfieldSeats;
 use ironfield_client::Request;
 use ironfield_client::protocol::turn::{Event, Item, Turn};
 use ironfield_client::protocol::{MatchSpec, Seat, SeatSet};

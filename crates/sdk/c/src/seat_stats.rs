@@ -1,6 +1,6 @@
 //! How each seat is doing, as C sees it.
 
-use crate::IronfieldClient;
+use crate::handle::IronfieldClient;
 use ironfield_client::protocol::Seat;
 
 /// How one seat's player is doing. It is renewed every 5 s.

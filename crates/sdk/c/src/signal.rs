@@ -1,8 +1,9 @@
 //! Signals, as C sees them.
 
 use crate::error::set_error;
+use crate::handle::IronfieldClient;
+use crate::notice::IronfieldSend;
 use crate::pointers::read_bytes;
-use crate::{IronfieldClient, IronfieldSend};
 use ironfield_client::SignalError;
 use ironfield_client::protocol::Seat;
 use std::mem::MaybeUninit;

@@ -1,6 +1,6 @@
 //! A match's settings, as C sees them.
 
-use crate::IronfieldClient;
+use crate::handle::IronfieldClient;
 use crate::pointers::read_bytes;
 use ironfield_client::protocol::MatchSpec;
 use std::mem::MaybeUninit;
