@@ -4,7 +4,8 @@
 use crate::Closed;
 use crate::lean::{self, BriefAck, Kind, Lean};
 use crate::loss::{LossCounter, Losses};
-use crate::receiver::{BUFFER_KEPT, Receiver};
+use crate::parity;
+use crate::receiver::Receiver;
 use crate::redundancy::{PathHistory, Supply};
 use crate::sender::{Plan, Sender};
 use crate::wire::{
@@ -74,12 +75,14 @@ pub(crate) struct Draft {
     pub form: Form,
     front: Front,
     bytes: Range<u64>,
+    parity_len: Option<u16>,
 }
 
 /// What precedes the data in a packet's plaintext.
 enum Front {
     Nothing,
     BriefAck(BriefAck),
+    Excess(u8),
     Body(Body),
 }
 
@@ -224,7 +227,7 @@ impl Channel {
     /// Discards the first `len` readable bytes. Returns whether the other end is to be told at once.
     pub fn consume(&mut self, len: usize) -> bool {
         // A server seldom needs the buffer after the hello, since bytes are taken from their packets.
-        self.receiver.consume(len, if self.side == Side::Client { BUFFER_KEPT } else { 0 });
+        self.receiver.consume(len, if self.side == Side::Client { parity::SPAN_MAX } else { 0 });
         if self.receiver.has_new_room() {
             self.ack_at = Time::ZERO;
         }
@@ -272,6 +275,7 @@ impl Channel {
     pub(crate) fn note_arrival(&mut self, now: Time, number: u32) -> Losses {
         self.path.on_arrival(now, number, self.newest.0);
         let inbound = self.losses.on_arrival(now, number, self.newest.0);
+        self.path.note_losses(inbound);
         if number > self.newest.0 {
             self.newest = (number, now);
         }
@@ -289,7 +293,10 @@ impl Channel {
                 let (flags, ack) = (BriefAck(brief).flags(), self.sender.expand(BriefAck(brief)));
                 (Body::Stream(StreamHeader { flags, ack, offset }), data)
             }
-            (Kind::Acknowledging, None) => return self.fail(Closed::Violation),
+            (Kind::Parity, _) if let [more, parity @ ..] = plain => {
+                (Body::Parity { offset, len: parity.len() as u16 + u16::from(*more) }, parity)
+            }
+            _ => return self.fail(Closed::Violation),
         };
         self.receive(now, number, &body, if known.is_some() { data } else { &[] });
         if known.is_none() {
@@ -328,7 +335,10 @@ impl Channel {
                 .and_then(|()| self.on_stream(now, header, data, offer)),
             Body::Stream(header) => self.on_stream(now, header, data, offer),
             Body::Data { offset } => self.on_data(now, *offset, data, offer),
-            Body::Challenge(_) | Body::Response(_) => Err(Closed::Violation),
+            Body::Parity { offset, len } if self.side == Side::Client => {
+                self.on_parity(now, *offset, *len, data)
+            }
+            Body::Parity { .. } | Body::Challenge(_) | Body::Response(_) => Err(Closed::Violation),
         };
         if self.receiver.through() > through {
             self.advanced_at = now;
@@ -354,7 +364,11 @@ impl Channel {
         match self.side {
             Side::Server => {
                 self.reads_lean = header.flags & READS_LEAN != 0;
-                losses.outbound = self.losses.on_report(now, header, &mut self.sender.round_trip)
+                losses.outbound = self.losses.on_report(now, header, &mut self.sender.round_trip);
+                self.path.note_losses(losses.outbound);
+                if !header.ack.ranges.is_empty() {
+                    self.path.note_gap(now);
+                }
             }
             Side::Client if header.flags & CONGESTED != 0 => self.set_supply(now, Supply::Short),
             Side::Client => self.set_supply(now, Supply::Spare),
@@ -394,6 +408,15 @@ impl Channel {
             let due = if is_urgent { Time::ZERO } else { now + self.side.ack_delay() };
             self.ack_at = self.ack_at.min(due);
         }
+        Ok(())
+    }
+
+    fn on_parity(&mut self, now: Time, offset: u64, len: u16, parity: &[u8]) -> Result<(), Closed> {
+        let had_gap = self.receiver.has_gap();
+        self.receiver.repair(offset, len, parity)?;
+        let is_urgent = had_gap || self.receiver.through() < offset + u64::from(len);
+        self.ack_at =
+            self.ack_at.min(if is_urgent { Time::ZERO } else { now + self.side.ack_delay() });
         Ok(())
     }
 
@@ -451,7 +474,7 @@ impl Channel {
         }
         let (front, form) = self.front(now, number, &plan);
         self.last_sent = now;
-        Some(Draft { form, front, bytes: plan.bytes })
+        Some(Draft { form, front, bytes: plan.bytes, parity_len: plan.parity_len })
     }
 
     /// Appends the plaintext of the last draft to `out`.
@@ -460,9 +483,13 @@ impl Channel {
         match &draft.front {
             Front::Nothing => {}
             Front::BriefAck(brief) => out.extend_from_slice(&brief.0),
+            Front::Excess(excess) => out.push(*excess),
             Front::Body(body) => frame::put_value(out, body),
         }
-        self.sender.copy(draft.bytes.clone(), out);
+        match draft.parity_len {
+            None => self.sender.copy(draft.bytes.clone(), out),
+            Some(len) => self.sender.put_parity(draft.bytes.clone(), len.into(), out),
+        }
     }
 
     /// Chooses what packet `number` carries. If that is the last packet, the channel closes.
@@ -498,7 +525,7 @@ impl Channel {
         };
         let lasting = of_this_side | flag(LOSSY, self.path.has_missed_a_packet(now));
         let flags = lasting | flag(URGENT, plan.urgent) | flag(LAST, self.closed.is_some());
-        let offset = plan.bytes.start;
+        let (offset, len) = (plan.bytes.start, plan.bytes.end - plan.bytes.start);
         // Under congestion any one packet may well be lost, so each says so.
         let has_news =
             flags != self.announced_flags || self.ack_at != Time::NEVER || self.is_congested();
@@ -506,10 +533,20 @@ impl Channel {
             self.side == Side::Server && self.sender.packets_ahead(number) <= SHORT_AHEAD_MAX;
         // Retransmissions and probes are never lean, so they get through to a client that has given lean packets up.
         let may_be_lean = may_be_short
-            && self.is_lean((plan.bytes.end - offset) as usize)
+            && self.is_lean(plan.parity_len.map_or(len, Into::into) as usize)
             && self.sender.outstanding() < lean::OUTSTANDING_MAX
             && (plan.has_new_bytes || !plan.urgent);
-        if may_be_lean && !has_news {
+        if let Some(parity_len) = plan.parity_len {
+            return match u8::try_from(len - u64::from(parity_len)) {
+                Ok(excess) if may_be_lean => {
+                    (Front::Excess(excess), self.lean_form(number, Kind::Parity, plan))
+                }
+                _ => (
+                    Front::Body(Body::Parity { offset, len: len as u16 }),
+                    if may_be_short { Form::Short } else { Form::Full },
+                ),
+            };
+        } else if may_be_lean && !has_news {
             return (Front::Nothing, self.lean_form(number, Kind::Data, plan));
         } else if may_be_short && !has_news {
             return (Front::Body(Body::Data { offset }), Form::Short);

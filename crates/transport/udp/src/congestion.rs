@@ -20,6 +20,8 @@ pub struct RoundTrip {
     smoothed: u64,
     least: u64,
     latest: u64,
+    /// It follows a lower sample at once, and a higher one slowly. So a queue raises it, and jitter hardly does.
+    floor: u64,
     variation: u64,
     is_latest_new: bool,
 }
@@ -31,6 +33,7 @@ impl RoundTrip {
             smoothed: first,
             least: first,
             latest: first,
+            floor: first,
             variation: first / 4,
             is_latest_new: false,
         }
@@ -40,6 +43,7 @@ impl RoundTrip {
         let sample = sample.as_nanos() as u64;
         (self.least, self.latest, self.is_latest_new) = (self.least.min(sample), sample, true);
         self.variation = (self.variation * 3 + self.smoothed.abs_diff(sample)) / 4;
+        self.floor = sample.min((self.floor * 7 + sample) / 8);
         self.smoothed = (self.smoothed * 7 + sample) / 8;
     }
 
@@ -63,7 +67,8 @@ impl RoundTrip {
 
     /// Whether packets are waiting on the way, by more than jitter would explain.
     pub fn shows_a_queue(&self) -> bool {
-        self.smoothed > self.least + (self.least / 4).max(GRANULARITY)
+        (if *crate::LARGE & 1 != 0 { self.floor } else { self.smoothed })
+            > self.least + (self.least / 4).max(GRANULARITY)
     }
 
     /// How long to wait for an immediate acknowledgement before probing.

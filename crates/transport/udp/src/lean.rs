@@ -34,6 +34,8 @@ pub enum Kind {
     Data,
     /// A [`BriefAck`].
     Acknowledging,
+    /// One byte, which is how much longer than the data the span is of which that is the parity.
+    Parity,
 }
 
 /// What a lean packet's header stands for, apart from its number.
@@ -108,7 +110,8 @@ impl Header {
             }
         };
         let least = (u64::from(newest) + u64::from(ahead_max) + 1).saturating_sub(1 << bits);
-        let kind = *[Kind::Data, Kind::Acknowledging].get((packed >> bits) as usize)?;
+        let kind =
+            *[Kind::Data, Kind::Acknowledging, Kind::Parity].get((packed >> bits) as usize)?;
         Some((expand(packed, bits, least).try_into().ok()?, Lean { kind, offset }))
     }
 }

@@ -1,6 +1,7 @@
 //! The receiving half of a stream. It puts bytes back in order, within a window.
 
 use crate::Closed;
+use crate::parity;
 use crate::wire::Ack;
 
 /// The most separate ranges that are held beyond a gap. Each acknowledgement lists them all, so
@@ -90,6 +91,28 @@ impl Receiver {
         Ok(())
     }
 
+    /// Works out what is missing of the `len` bytes from `offset` on from their parity, if it can.
+    pub fn repair(&mut self, offset: u64, len: u16, parity: &[u8]) -> Result<(), Closed> {
+        let end = offset.saturating_add(len.into());
+        if parity.is_empty() || end > self.read + u64::from(self.window) {
+            return Err(Closed::Violation);
+        }
+        let held = |at: u64| self.ranges.iter().find(|range| (range.0..range.1).contains(&at));
+        let from = held(offset).map_or(offset.max(self.through), |range| range.1);
+        let to = held(end.saturating_sub(1)).map_or(end, |range| range.0);
+        let first_kept = self.read - self.start as u64;
+        if from >= to || to - from > parity.len() as u64 || offset < first_kept {
+            return Ok(());
+        }
+        let mut missing = parity.to_vec();
+        for known in [offset..from, to..end].into_iter().filter(|it| !it.is_empty()) {
+            let bytes = (known.start - first_kept) as usize..(known.end - first_kept) as usize;
+            parity::add(&mut missing, (known.start - offset) as usize, &self.bytes[bytes]);
+        }
+        missing.rotate_left((from - offset) as usize % parity.len());
+        self.insert(from, &missing[..(to - from) as usize], usize::MAX)
+    }
+
     /// Offers the new part of `data`, if that is the next to be read and nothing is held. Returns whether it was taken.
     pub fn pass_on(&mut self, offset: u64, data: &[u8], offer: impl FnOnce(&[u8]) -> bool) -> bool {
         let known = self.through.checked_sub(offset).and_then(|it| usize::try_from(it).ok());
@@ -112,15 +135,17 @@ impl Receiver {
         &self.bytes[self.start..][..(self.through - self.read) as usize]
     }
 
-    /// If that empties the buffer, it keeps room for at most `kept` bytes.
-    pub fn consume(&mut self, len: usize, kept: usize) {
+    /// Keeps the last `history` bytes that were read. If no more are left, it keeps room for four times as many.
+    pub fn consume(&mut self, len: usize, history: usize) {
         let len = len.min(self.readable().len());
         self.start += len;
         self.read += len as u64;
-        if self.start * 2 >= self.bytes.len() {
-            self.bytes.drain(..std::mem::take(&mut self.start));
-            if self.bytes.is_empty() {
-                self.bytes.shrink_to(kept);
+        let spare = self.start.saturating_sub(history);
+        if spare * 2 >= self.bytes.len() {
+            self.bytes.drain(..spare);
+            self.start -= spare;
+            if self.bytes.len() == self.start {
+                self.bytes.shrink_to(4 * history);
             }
         }
     }

@@ -69,6 +69,7 @@ pub enum Repeat {
     Nothing,
     /// The new bytes of the packet before.
     PreviousPacket,
+    Two,
     Everything,
 }
 
@@ -82,6 +83,10 @@ pub struct Redundancy {
     pub duplicates_repairs: bool,
     /// Whether a loss is unlikely enough to be left for the next turn to show.
     pub trusts_path: bool,
+    pub parity: bool,
+    pub is_server: bool,
+    pub duplicate_repeats: bool,
+    pub duplicate_large: bool,
 }
 
 /// What one end knows about its path's losses, and about its own recent sending.
@@ -98,6 +103,9 @@ pub struct PathHistory {
     /// When the stream will be idle, unless it gets new bytes first.
     idle_at: Time,
     protected_packets_left: u8,
+    packets_lately: f32,
+    lost_lately: f32,
+    severe_until: Time,
 }
 
 impl PathHistory {
@@ -142,6 +150,18 @@ impl PathHistory {
         self.idle_at = now + IDLE_AFTER;
     }
 
+    pub fn note_losses(&mut self, loss: crate::loss::Loss) {
+        let kept = 1024.0 / (1024.0 + loss.packets as f32);
+        self.packets_lately = (self.packets_lately + loss.packets as f32) * kept;
+        self.lost_lately = (self.lost_lately + loss.missed as f32) * kept;
+    }
+
+    pub fn note_gap(&mut self, now: Time) {
+        if self.is_lossy(now) {
+            self.severe_until = now + LOSSY_FOR;
+        }
+    }
+
     /// Whether this end has lately missed a packet.
     pub fn has_missed_a_packet(&self, now: Time) -> bool {
         now < self.lossy_until
@@ -166,11 +186,40 @@ impl PathHistory {
         };
         let trusts_path = side == Side::Server && !self.is_lossy(now) && !self.is_congested();
         let can_afford = self.supply == Supply::Spare;
-        Redundancy {
+        let mut it = Redundancy {
             repeat,
             trusts_path,
             duplicate: is_at_risk && can_afford,
             duplicates_repairs: is_far && can_afford,
+            parity: false,
+            is_server: side == Side::Server,
+            duplicate_repeats: false,
+            duplicate_large: false,
+        };
+        if it.is_server && *crate::LARGE & 2 != 0 && is_far && can_afford {
+            it.duplicate_large = self.packets_with_new_bytes < PROBATION_PACKETS;
         }
+        if it.is_server && it.duplicate && !was_idle {
+            it.duplicate_large = true;
+            let (is_severe, is_light) = (
+                now < self.severe_until
+                    || self.lost_lately > 0.02 * self.packets_lately && self.lost_lately > 4.0,
+                self.lost_lately < *crate::STEP as f32 / 10000.0 * self.packets_lately,
+            );
+            match *crate::SCHEME {
+                0 => {}
+                1 => it.duplicate = false,
+                2 => (it.duplicate, it.repeat) = (false, Repeat::Two),
+                3 => it.repeat = Repeat::Nothing,
+                4 => (it.repeat, it.parity) = (Repeat::Nothing, true),
+                5 => it.duplicate_repeats = true,
+                6 | 7 | 9 if is_severe => {}
+                8 if is_severe => it.duplicate_repeats = true,
+                7..=9 if is_light => it.duplicate = false,
+                9 => {}
+                _ => (it.repeat, it.parity) = (Repeat::Nothing, true),
+            }
+        }
+        it
     }
 }

@@ -79,12 +79,14 @@ pub struct Plan {
     pub has_new_bytes: bool,
     /// Whether they follow those of the packet before, on a path that will neither lose that nor deliver it later.
     pub follows: bool,
+    /// The length of the bytes' parity, if that is sent in their place.
+    pub parity_len: Option<u16>,
 }
 
 impl Plan {
     /// A plan to send bytes that have been sent before, or none.
     pub fn again(bytes: Range<u64>, urgent: bool) -> Plan {
-        Plan { bytes, urgent, has_new_bytes: false, follows: false }
+        Plan { bytes, urgent, has_new_bytes: false, follows: false, parity_len: None }
     }
 }
 
@@ -102,6 +104,9 @@ pub struct Sender {
     limit: u64,
     /// Where the newest packet's new bytes began.
     newest_start: u64,
+    previous_start: u64,
+    previous_burst: u64,
+    widest: u64,
     /// Where the part of the present burst begins that has yet to be duplicated.
     burst_start: u64,
     /// Whether the newest packet with new bytes left none waiting.
@@ -146,6 +151,9 @@ impl Sender {
             sent: 0,
             limit: capacity as u64,
             newest_start: 0,
+            previous_start: 0,
+            previous_burst: 0,
+            widest: 0,
             burst_start: 0,
             had_ended_burst: true,
             is_burst_patient: false,
@@ -224,6 +232,14 @@ impl Sender {
         if end > front.len() {
             out.extend_from_slice(&back[start.saturating_sub(front.len())..end - front.len()]);
         }
+    }
+
+    /// Appends the parity of this range of the stream to `out`, in `len` bytes.
+    pub fn put_parity(&self, bytes: Range<u64>, len: usize, out: &mut Vec<u8>) {
+        let (start, end) = ((bytes.start - self.acked) as usize, (bytes.end - self.acked) as usize);
+        let at = out.len();
+        out.resize(at + len, 0);
+        crate::parity::add(&mut out[at..], 0, self.buffer.range(start..end));
     }
 
     /// Applies an acknowledgement, which must come from the newest packet received so far.
@@ -348,14 +364,39 @@ impl Sender {
             let Range { start, end } = repair.1;
             return Some(Plan::again(start..end.min(start + room), hurry));
         } else if self.duplicate_at <= now {
+            let burst = self.sent - self.burst_start.max(self.acked);
+            if *crate::LARGE & 4 != 0
+                && redundancy.is_server
+                && burst > self.sent - self.newest_start
+                && burst <= 4800
+            {
+                let start =
+                    if *crate::LARGE & 8 != 0 { self.previous_burst } else { self.burst_start }
+                        .max(self.acked)
+                        .max(self.sent.saturating_sub(4800));
+                self.duplicate_at = Time::NEVER;
+                return Some(Plan {
+                    parity_len: Some(self.widest as u16),
+                    ..Plan::again(start..self.sent, hurry)
+                });
+            }
             if let Some(bytes) = self.earlier_part_of_burst(room) {
                 return Some(Plan::again(bytes, hurry));
             }
             self.duplicate_at = Time::NEVER;
             let start = self.newest_start.max(self.acked).max(self.sent.saturating_sub(room));
+            let previous = self.previous_start.max(self.acked);
+            if redundancy.parity && previous < start && self.sent - previous <= REPEAT_MAX {
+                let len = (start - previous).max(self.sent - start) as u16;
+                return Some(Plan {
+                    parity_len: Some(len),
+                    ..Plan::again(previous..self.sent, hurry)
+                });
+            }
             let start = match redundancy.repeat {
                 Repeat::Everything => start.min(self.tail(room).start),
-                Repeat::PreviousPacket | Repeat::Nothing => start,
+                _ if redundancy.duplicate_repeats => start.min(previous.max(self.tail(room).start)),
+                _ => start,
             };
             return Some(Plan::again(start..self.sent, hurry));
         } else if self.probe_at <= now {
@@ -395,8 +436,10 @@ impl Sender {
     ) -> Plan {
         let ends_burst = self.lost.is_empty() && self.sent == self.written();
         if self.duplicate_at == Time::NEVER && self.had_ended_burst {
-            self.burst_start = new.start;
+            self.previous_burst = std::mem::replace(&mut self.burst_start, new.start);
+            self.widest = 0;
         }
+        self.widest = self.widest.max(new.end - new.start);
         let follows = std::mem::replace(&mut self.last_new, number) + 1 == number
             && self.cadence.is_after_a_pause(now)
             && redundancy.repeat == Repeat::Nothing
@@ -406,17 +449,29 @@ impl Sender {
         }
         let due = self.in_flight + (self.written() - self.sent) as usize;
         self.is_burst_patient &= due < self.window.bytes / 2 && self.written() <= self.limit;
-        self.duplicate_at =
-            if redundancy.duplicate && ends_burst { now + DUPLICATE_AFTER } else { Time::NEVER };
+        self.duplicate_at = if (redundancy.duplicate
+            || redundancy.duplicate_large && self.sent - self.burst_start > REPEAT_MAX / 2)
+            && ends_burst
+        {
+            now + if redundancy.is_server {
+                Duration::from_millis(*crate::AFTER)
+            } else {
+                DUPLICATE_AFTER
+            }
+        } else {
+            Time::NEVER
+        };
         let previous_start = std::mem::replace(&mut self.newest_start, new.start);
+        let earlier_start = std::mem::replace(&mut self.previous_start, previous_start);
         let wanted = match redundancy.repeat {
             Repeat::Nothing => new.start,
             Repeat::PreviousPacket => previous_start,
+            Repeat::Two => earlier_start,
             Repeat::Everything => self.acked,
         };
         let start = wanted.max(self.tail(room).start).min(new.start);
         let urgent = !ends_burst || self.sent - self.acked > REPEAT_MAX;
-        Plan { bytes: start..new.end, urgent, has_new_bytes: true, follows }
+        Plan { bytes: start..new.end, urgent, has_new_bytes: true, follows, parity_len: None }
     }
 
     /// Takes the next bytes to duplicate from before a burst's last packet. A burst that a repeat covers
@@ -485,6 +540,12 @@ impl Sender {
             return Some((bytes.start..end, true));
         }
         let start = self.sent;
+        let left = self.written().min(self.limit) - start;
+        let room = if *crate::LARGE & 4 != 0 && left > room && left <= 4 * room {
+            left.div_ceil(left.div_ceil(room))
+        } else {
+            room
+        };
         self.sent = self.written().min(self.limit).min(start + room);
         (start < self.sent).then_some((start..self.sent, false))
     }
@@ -515,6 +576,10 @@ mod tests {
                 duplicate: false,
                 duplicates_repairs: false,
                 trusts_path: false,
+                parity: false,
+                is_server: false,
+                duplicate_repeats: false,
+                duplicate_large: false,
             };
             while sender.plan(now, number + 1, 1100, redundancy, false).is_some() {
                 number += 1;

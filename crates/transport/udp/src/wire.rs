@@ -170,6 +170,13 @@ pub enum Body {
         /// Where in the stream the data begins.
         offset: u64,
     },
+    /// The parity of a span of the stream, from a server to a client that reads lean packets.
+    Parity {
+        /// Where the span begins.
+        offset: u64,
+        /// Its length. The data's length is the width of its rows.
+        len: u16,
+    },
 }
 
 /// What comes before a piece of the stream.

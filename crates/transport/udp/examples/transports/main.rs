@@ -2,11 +2,13 @@
 //!
 //! ```text
 //! cargo run --release -p ironfield-transport-udp --example transports -- loss
+//! cargo run --release -p ironfield-transport-udp --example transports -- small | medium | large
 //! cargo run --release -p ironfield-transport-udp --example transports -- cpu [CLIENTS]
 //! ```
 
 mod cpu;
 mod loss;
+mod repairs;
 #[path = "../../tests/support/mod.rs"]
 mod support;
 
@@ -42,8 +44,9 @@ fn measure(transport: &impl Transport) {
     let mut arguments = std::env::args().skip(1);
     match (arguments.next().as_deref(), arguments.next().map_or(Ok(5000), |count| count.parse())) {
         (Some("loss"), _) => loss::report(transport),
+        (Some(size @ ("small" | "medium" | "large")), _) => repairs::report(transport, size),
         (Some("cpu"), Ok(clients)) => cpu::report(transport, clients),
-        _ => eprintln!("usage: transports loss | cpu [CLIENTS]"),
+        _ => eprintln!("usage: transports loss | small | medium | large | cpu [CLIENTS]"),
     }
 }
 
