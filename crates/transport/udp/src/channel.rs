@@ -82,6 +82,7 @@ pub(crate) struct Draft {
 enum Front {
     Nothing,
     BriefAck(BriefAck),
+    /// How much longer than its parity a span is.
     Excess(u8),
     Body(Body),
 }
@@ -496,7 +497,8 @@ impl Channel {
     fn plan(&mut self, now: Time, number: u32) -> Option<Plan> {
         let room = (PACKET_MAX - OVERHEAD_MAX - self.receiver.range_count() * RANGE_LEN_MAX) as u64;
         let is_closing = self.linger_until != Time::NEVER;
-        let redundancy = self.path.redundancy(now, self.side, self.sender.round_trip.least());
+        let redundancy =
+            self.path.redundancy(now, self.side, self.sender.round_trip.least(), self.reads_lean);
         let hurry = is_closing || number <= HURRIED_PACKETS;
         if let Some(plan) = self.sender.plan(now, number, room, redundancy, hurry) {
             Some(plan)

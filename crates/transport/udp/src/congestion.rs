@@ -67,8 +67,7 @@ impl RoundTrip {
 
     /// Whether packets are waiting on the way, by more than jitter would explain.
     pub fn shows_a_queue(&self) -> bool {
-        (if *crate::LARGE & 1 != 0 { self.floor } else { self.smoothed })
-            > self.least + (self.least / 4).max(GRANULARITY)
+        self.floor > self.least + (self.least / 4).max(GRANULARITY)
     }
 
     /// How long to wait for an immediate acknowledgement before probing.

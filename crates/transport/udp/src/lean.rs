@@ -34,7 +34,7 @@ pub enum Kind {
     Data,
     /// A [`BriefAck`].
     Acknowledging,
-    /// One byte, which is how much longer than the data the span is of which that is the parity.
+    /// One byte. The data is the parity of a span that is so much longer than itself.
     Parity,
 }
 

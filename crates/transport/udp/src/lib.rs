@@ -34,14 +34,6 @@ pub use server::{
 };
 pub use wire::{PACKET_MAX, ROUTED_KIND, SHARD_OFFSET};
 
-pub(crate) fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
-pub(crate) static SCHEME: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("SCHEME", 0));
-pub(crate) static AFTER: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("AFTER", 12));
-pub(crate) static STEP: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("STEP", 25));
-pub(crate) static LARGE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("LARGE", 0));
-
 /// Why a connection is over. Bytes that had arrived in order can still be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Closed {

@@ -1,14 +1,17 @@
 //! Decides how much to send again before anything is known to be lost.
 //!
 //! Redundancy repairs a loss without a round trip, but a server's operator pays for every byte. So
-//! a server adds it in two steps, according to what it knows of the path:
+//! a server adds it in steps, according to what it knows of the path:
 //!
-//! | The path | Each packet repeats the one before | Each packet is sent twice |
+//! | The path | A turn's packet repeats the turn before | A second packet follows with |
 //! |---|---|---|
-//! | Has proved clean | no | no |
-//! | Is new, or lost a packet in the last ten minutes | yes | no |
-//! | Lost a packet in the last minute | yes | yes |
-//! | Has just been idle | yes | yes |
+//! | Has proved clean | no | |
+//! | Is new, lost a packet in the last ten minutes, or loses under 0.25% | yes | |
+//! | Loses up to 2% | no | the parity of both turns |
+//! | Loses more, or has lately lost both of a turn's packets | yes | both turns |
+//! | Has just been idle | yes | the turn |
+//!
+//! A turn that is too long to repeat is sent twice on a path that is new or has lately lost a packet.
 //!
 //! The first packets after an idle time have no history to go by, and they matter most: they carry
 //! a join, or a failover to a standby connection.
@@ -16,9 +19,10 @@
 //! Duplicates are a luxury. Neither end sends them while the server is short of packets or of time,
 //! and what is lost then says nothing about the path, so it is no reason to send them afterwards.
 //!
-//! `journal/bytes.md` compares this with the alternatives.
+//! `journal/repairs.md` compares this with the alternatives.
 
 use crate::channel::Side;
+use crate::loss::Loss;
 use ironfield_protocol::Time;
 use std::time::Duration;
 
@@ -38,6 +42,14 @@ const REPEATS_AFTER_CONGESTION: Duration = Duration::from_secs(10);
 /// A path has proved clean once it has carried this many packets with new bytes and lost none. A
 /// path that loses 1% each way passes about one time in forty.
 const PROBATION_PACKETS: u32 = 256;
+
+/// Below this rate of loss, too few turns wait for the next one's repeat to show in the 99th percentile.
+const LIGHT_LOSS: f32 = 0.0025;
+/// Above this rate, and with more than a few losses to go by, parity would leave too many stalls.
+const HEAVY_LOSS: f32 = 0.02;
+const HEAVY_LOSSES_MIN: f32 = 4.0;
+/// The rate is an average over about this many packets, in both directions.
+const RATE_PACKETS: f32 = 1024.0;
 
 /// Redundancy is added only if the round trip is at least this long. On a shorter path a
 /// retransmission is just as quick, and loss usually means an overloaded machine, which more
@@ -69,24 +81,29 @@ pub enum Repeat {
     Nothing,
     /// The new bytes of the packet before.
     PreviousPacket,
-    Two,
     Everything,
+}
+
+/// What a second packet carries, shortly after one that ends a burst of new bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FollowUp {
+    /// Those bytes again, and so much before them.
+    Duplicate(Repeat),
+    /// The parity of those bytes and of the packet before, which repairs either.
+    Parity,
 }
 
 /// What is added to protect the new bytes of one packet, and those before them.
 #[derive(Clone, Copy, Debug)]
 pub struct Redundancy {
     pub repeat: Repeat,
-    /// Whether the new bytes are sent once more shortly afterwards, if they end a burst.
-    pub duplicate: bool,
+    pub follow_up: Option<FollowUp>,
+    /// Whether a burst that is too long to be repeated is sent twice, though others have no follow-up.
+    pub duplicates_long_bursts: bool,
     /// Whether a retransmission is. It has cost a round trip already, and must not cost another.
     pub duplicates_repairs: bool,
     /// Whether a loss is unlikely enough to be left for the next turn to show.
     pub trusts_path: bool,
-    pub parity: bool,
-    pub is_server: bool,
-    pub duplicate_repeats: bool,
-    pub duplicate_large: bool,
 }
 
 /// What one end knows about its path's losses, and about its own recent sending.
@@ -103,9 +120,11 @@ pub struct PathHistory {
     /// When the stream will be idle, unless it gets new bytes first.
     idle_at: Time,
     protected_packets_left: u8,
+    /// Counts of packets and of losses, in which older ones weigh less.
     packets_lately: f32,
     lost_lately: f32,
-    severe_until: Time,
+    /// Until when a loss that the redundancy did not hide is a reason for more.
+    outdone_until: Time,
 }
 
 impl PathHistory {
@@ -150,15 +169,17 @@ impl PathHistory {
         self.idle_at = now + IDLE_AFTER;
     }
 
-    pub fn note_losses(&mut self, loss: crate::loss::Loss) {
-        let kept = 1024.0 / (1024.0 + loss.packets as f32);
+    /// Notes what became of a run of packets, in either direction.
+    pub fn note_losses(&mut self, loss: Loss) {
+        let kept = RATE_PACKETS / (RATE_PACKETS + loss.packets as f32);
         self.packets_lately = (self.packets_lately + loss.packets as f32) * kept;
         self.lost_lately = (self.lost_lately + loss.missed as f32) * kept;
     }
 
+    /// Notes that the other end has a gap in its stream.
     pub fn note_gap(&mut self, now: Time) {
         if self.is_lossy(now) {
-            self.severe_until = now + LOSSY_FOR;
+            self.outdone_until = now + LOSSY_FOR;
         }
     }
 
@@ -171,55 +192,53 @@ impl PathHistory {
         self.has_missed_a_packet(now) || self.other_end_has_missed_a_packet
     }
 
+    /// What a server sends after each small turn on a lossy path.
+    fn follow_up_for_losses(&self, now: Time, reads_parity: bool) -> Option<FollowUp> {
+        let heavy = (HEAVY_LOSS * self.packets_lately).max(HEAVY_LOSSES_MIN);
+        if now < self.outdone_until || self.lost_lately > heavy {
+            Some(FollowUp::Duplicate(Repeat::PreviousPacket))
+        } else if self.lost_lately < LIGHT_LOSS * self.packets_lately {
+            None
+        } else if reads_parity {
+            Some(FollowUp::Parity)
+        } else {
+            Some(FollowUp::Duplicate(Repeat::Nothing))
+        }
+    }
+
     /// The redundancy for the next packet that `side` sends.
-    pub fn redundancy(&self, now: Time, side: Side, least_round_trip: Duration) -> Redundancy {
+    pub fn redundancy(
+        &self,
+        now: Time,
+        side: Side,
+        least_round_trip: Duration,
+        reads_parity: bool,
+    ) -> Redundancy {
         let is_far = least_round_trip >= ROUND_TRIP_MIN;
+        let may_duplicate = is_far && self.supply == Supply::Spare;
         let was_idle = now >= self.idle_at || self.protected_packets_left > 0;
-        let is_at_risk = is_far && (self.is_lossy(now) || was_idle);
-        let is_in_doubt =
-            self.packets_with_new_bytes < PROBATION_PACKETS || now < self.repeats_until;
+        let (is_lossy, is_new) =
+            (self.is_lossy(now), self.packets_with_new_bytes < PROBATION_PACKETS);
+        let follow_up = match side {
+            _ if !may_duplicate || !is_lossy && !was_idle => None,
+            Side::Client => Some(FollowUp::Duplicate(Repeat::Everything)),
+            Side::Server if was_idle => Some(FollowUp::Duplicate(Repeat::Nothing)),
+            Side::Server => self.follow_up_for_losses(now, reads_parity),
+        };
+        let is_in_doubt = is_lossy || was_idle || is_new || now < self.repeats_until;
         let repeat = match side {
             // A client's messages are few, are acknowledged within a period, and are not billed.
             Side::Client => Repeat::Everything,
-            Side::Server if is_at_risk || is_far && is_in_doubt => Repeat::PreviousPacket,
+            Side::Server if follow_up == Some(FollowUp::Parity) => Repeat::Nothing,
+            Side::Server if is_far && is_in_doubt => Repeat::PreviousPacket,
             Side::Server => Repeat::Nothing,
         };
-        let trusts_path = side == Side::Server && !self.is_lossy(now) && !self.is_congested();
-        let can_afford = self.supply == Supply::Spare;
-        let mut it = Redundancy {
+        Redundancy {
             repeat,
-            trusts_path,
-            duplicate: is_at_risk && can_afford,
-            duplicates_repairs: is_far && can_afford,
-            parity: false,
-            is_server: side == Side::Server,
-            duplicate_repeats: false,
-            duplicate_large: false,
-        };
-        if it.is_server && *crate::LARGE & 2 != 0 && is_far && can_afford {
-            it.duplicate_large = self.packets_with_new_bytes < PROBATION_PACKETS;
+            follow_up,
+            duplicates_long_bursts: side == Side::Server && may_duplicate && (is_lossy || is_new),
+            duplicates_repairs: may_duplicate,
+            trusts_path: side == Side::Server && !is_lossy && !self.is_congested(),
         }
-        if it.is_server && it.duplicate && !was_idle {
-            it.duplicate_large = true;
-            let (is_severe, is_light) = (
-                now < self.severe_until
-                    || self.lost_lately > 0.02 * self.packets_lately && self.lost_lately > 4.0,
-                self.lost_lately < *crate::STEP as f32 / 10000.0 * self.packets_lately,
-            );
-            match *crate::SCHEME {
-                0 => {}
-                1 => it.duplicate = false,
-                2 => (it.duplicate, it.repeat) = (false, Repeat::Two),
-                3 => it.repeat = Repeat::Nothing,
-                4 => (it.repeat, it.parity) = (Repeat::Nothing, true),
-                5 => it.duplicate_repeats = true,
-                6 | 7 | 9 if is_severe => {}
-                8 if is_severe => it.duplicate_repeats = true,
-                7..=9 if is_light => it.duplicate = false,
-                9 => {}
-                _ => (it.repeat, it.parity) = (Repeat::Nothing, true),
-            }
-        }
-        it
     }
 }

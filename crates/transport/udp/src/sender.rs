@@ -8,8 +8,9 @@ use crate::cadence::{BRISK_GAP_MAX, Cadence};
 use crate::congestion::{RoundTrip, Window};
 use crate::lean::BriefAck;
 use crate::packet_size::PacketSize;
+use crate::parity;
 use crate::receiver::{BUFFER_KEPT, RANGES_MAX};
-use crate::redundancy::{Redundancy, Repeat};
+use crate::redundancy::{FollowUp, Redundancy, Repeat};
 use crate::wire::{Ack, OVERHEAD_MAX, PACKET_MAX};
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::Time;
@@ -19,7 +20,7 @@ use std::time::Duration;
 
 /// The most bytes that a packet may hold if it repeats earlier ones. With more than this
 /// unacknowledged, the sender also asks for immediate acknowledgements.
-const REPEAT_MAX: u64 = 512;
+const REPEAT_MAX: u64 = parity::SPAN_MAX as u64;
 
 /// How long after a packet its duplicate is sent. The gap makes it less likely that one burst of
 /// loss takes both.
@@ -104,9 +105,8 @@ pub struct Sender {
     limit: u64,
     /// Where the newest packet's new bytes began.
     newest_start: u64,
+    /// The same for the packet before that.
     previous_start: u64,
-    previous_burst: u64,
-    widest: u64,
     /// Where the part of the present burst begins that has yet to be duplicated.
     burst_start: u64,
     /// Whether the newest packet with new bytes left none waiting.
@@ -152,8 +152,6 @@ impl Sender {
             limit: capacity as u64,
             newest_start: 0,
             previous_start: 0,
-            previous_burst: 0,
-            widest: 0,
             burst_start: 0,
             had_ended_burst: true,
             is_burst_patient: false,
@@ -239,7 +237,7 @@ impl Sender {
         let (start, end) = ((bytes.start - self.acked) as usize, (bytes.end - self.acked) as usize);
         let at = out.len();
         out.resize(at + len, 0);
-        crate::parity::add(&mut out[at..], 0, self.buffer.range(start..end));
+        parity::add(&mut out[at..], 0, self.buffer.range(start..end));
     }
 
     /// Applies an acknowledgement, which must come from the newest packet received so far.
@@ -364,41 +362,8 @@ impl Sender {
             let Range { start, end } = repair.1;
             return Some(Plan::again(start..end.min(start + room), hurry));
         } else if self.duplicate_at <= now {
-            let burst = self.sent - self.burst_start.max(self.acked);
-            if *crate::LARGE & 4 != 0
-                && redundancy.is_server
-                && burst > self.sent - self.newest_start
-                && burst <= 4800
-            {
-                let start =
-                    if *crate::LARGE & 8 != 0 { self.previous_burst } else { self.burst_start }
-                        .max(self.acked)
-                        .max(self.sent.saturating_sub(4800));
-                self.duplicate_at = Time::NEVER;
-                return Some(Plan {
-                    parity_len: Some(self.widest as u16),
-                    ..Plan::again(start..self.sent, hurry)
-                });
-            }
-            if let Some(bytes) = self.earlier_part_of_burst(room) {
-                return Some(Plan::again(bytes, hurry));
-            }
-            self.duplicate_at = Time::NEVER;
-            let start = self.newest_start.max(self.acked).max(self.sent.saturating_sub(room));
-            let previous = self.previous_start.max(self.acked);
-            if redundancy.parity && previous < start && self.sent - previous <= REPEAT_MAX {
-                let len = (start - previous).max(self.sent - start) as u16;
-                return Some(Plan {
-                    parity_len: Some(len),
-                    ..Plan::again(previous..self.sent, hurry)
-                });
-            }
-            let start = match redundancy.repeat {
-                Repeat::Everything => start.min(self.tail(room).start),
-                _ if redundancy.duplicate_repeats => start.min(previous.max(self.tail(room).start)),
-                _ => start,
-            };
-            return Some(Plan::again(start..self.sent, hurry));
+            let plan = self.plan_follow_up(room, redundancy.follow_up);
+            return Some(Plan { urgent: hurry, ..plan });
         } else if self.probe_at <= now {
             self.probes += 1;
             if self.probes >= PROBES_TO_COLLAPSE {
@@ -436,10 +401,8 @@ impl Sender {
     ) -> Plan {
         let ends_burst = self.lost.is_empty() && self.sent == self.written();
         if self.duplicate_at == Time::NEVER && self.had_ended_burst {
-            self.previous_burst = std::mem::replace(&mut self.burst_start, new.start);
-            self.widest = 0;
+            self.burst_start = new.start;
         }
-        self.widest = self.widest.max(new.end - new.start);
         let follows = std::mem::replace(&mut self.last_new, number) + 1 == number
             && self.cadence.is_after_a_pause(now)
             && redundancy.repeat == Repeat::Nothing
@@ -449,29 +412,45 @@ impl Sender {
         }
         let due = self.in_flight + (self.written() - self.sent) as usize;
         self.is_burst_patient &= due < self.window.bytes / 2 && self.written() <= self.limit;
-        self.duplicate_at = if (redundancy.duplicate
-            || redundancy.duplicate_large && self.sent - self.burst_start > REPEAT_MAX / 2)
-            && ends_burst
-        {
-            now + if redundancy.is_server {
-                Duration::from_millis(*crate::AFTER)
-            } else {
-                DUPLICATE_AFTER
-            }
-        } else {
-            Time::NEVER
-        };
-        let previous_start = std::mem::replace(&mut self.newest_start, new.start);
-        let earlier_start = std::mem::replace(&mut self.previous_start, previous_start);
-        let wanted = match redundancy.repeat {
-            Repeat::Nothing => new.start,
-            Repeat::PreviousPacket => previous_start,
-            Repeat::Two => earlier_start,
-            Repeat::Everything => self.acked,
-        };
-        let start = wanted.max(self.tail(room).start).min(new.start);
+        let is_too_long_to_repeat = self.sent - self.burst_start > REPEAT_MAX / 2;
+        let is_followed_up = redundancy.follow_up.is_some()
+            || redundancy.duplicates_long_bursts && is_too_long_to_repeat;
+        self.duplicate_at =
+            if is_followed_up && ends_burst { now + DUPLICATE_AFTER } else { Time::NEVER };
+        self.previous_start = std::mem::replace(&mut self.newest_start, new.start);
+        let start = self.start_with(redundancy.repeat, room);
         let urgent = !ends_burst || self.sent - self.acked > REPEAT_MAX;
         Plan { bytes: start..new.end, urgent, has_new_bytes: true, follows, parity_len: None }
+    }
+
+    /// Where a packet begins that has the newest packet's new bytes, and repeats so much before them.
+    fn start_with(&self, repeat: Repeat, room: u64) -> u64 {
+        let (newest, least) = (self.newest_start.max(self.acked), self.tail(room).start);
+        let previous = self.previous_start.max(self.acked);
+        match repeat {
+            Repeat::Everything => least.min(newest),
+            // A part of that packet would repair nothing.
+            Repeat::PreviousPacket if previous >= least => previous,
+            Repeat::PreviousPacket | Repeat::Nothing => newest,
+        }
+    }
+
+    /// Chooses the next packet that protects the last burst.
+    fn plan_follow_up(&mut self, room: u64, follow_up: Option<FollowUp>) -> Plan {
+        if let Some(bytes) = self.earlier_part_of_burst(room) {
+            return Plan::again(bytes, false);
+        }
+        self.duplicate_at = Time::NEVER;
+        let newest = self.start_with(Repeat::Nothing, room);
+        let start = match follow_up {
+            Some(FollowUp::Duplicate(repeat)) => self.start_with(repeat, room),
+            Some(FollowUp::Parity) => self.start_with(Repeat::PreviousPacket, room),
+            None => newest,
+        };
+        let is_parity = follow_up == Some(FollowUp::Parity) && start < newest;
+        let parity_len = is_parity.then(|| (newest - start).max(self.sent - newest) as u16);
+        let bytes = start.max(self.sent.saturating_sub(room))..self.sent;
+        Plan { parity_len, ..Plan::again(bytes, false) }
     }
 
     /// Takes the next bytes to duplicate from before a burst's last packet. A burst that a repeat covers
@@ -540,12 +519,6 @@ impl Sender {
             return Some((bytes.start..end, true));
         }
         let start = self.sent;
-        let left = self.written().min(self.limit) - start;
-        let room = if *crate::LARGE & 4 != 0 && left > room && left <= 4 * room {
-            left.div_ceil(left.div_ceil(room))
-        } else {
-            room
-        };
         self.sent = self.written().min(self.limit).min(start + room);
         (start < self.sent).then_some((start..self.sent, false))
     }
@@ -573,13 +546,10 @@ mod tests {
             sender.write(&vec![0; len]);
             let redundancy = Redundancy {
                 repeat: Repeat::Nothing,
-                duplicate: false,
+                follow_up: None,
+                duplicates_long_bursts: false,
                 duplicates_repairs: false,
                 trusts_path: false,
-                parity: false,
-                is_server: false,
-                duplicate_repeats: false,
-                duplicate_large: false,
             };
             while sender.plan(now, number + 1, 1100, redundancy, false).is_some() {
                 number += 1;

@@ -174,7 +174,7 @@ pub enum Body {
     Parity {
         /// Where the span begins.
         offset: u64,
-        /// Its length. The data's length is the width of its rows.
+        /// Its length. Its rows are as long as the data.
         len: u16,
     },
 }

@@ -97,7 +97,8 @@ fn a_new_path_hides_its_first_loss_and_one_that_has_healed_gets_cheap_again() {
     wire.path.loss = 0.0;
     send_turns(&mut wire, 1);
     assert_eq!(wire.player.received.len(), 102 * 50);
-    assert!(send_turns(&mut wire, 500) > 200);
+    assert!(send_turns(&mut wire, 100) > 170);
+    assert!(send_turns(&mut wire, 400) > 130);
     send_turns(&mut wire, 6000);
     assert!(send_turns(&mut wire, 500) < 110);
 }
