@@ -99,6 +99,7 @@ fn bind_shared(address: &mut SocketAddr, threads: usize) -> io::Result<Vec<std::
     }
     for socket in &sockets {
         SockRef::from(socket).set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES_MAX)?;
+        ironfield_transport_tls::suit_thin_streams(socket);
     }
     Ok(sockets)
 }

@@ -7,6 +7,8 @@
 #![forbid(unsafe_code)]
 #![deny(missing_docs)]
 
+#[cfg(target_os = "linux")]
+mod congestion;
 mod keys;
 pub mod pem_file;
 mod provider;
@@ -14,6 +16,8 @@ mod records;
 mod session;
 pub mod trust;
 
+#[cfg(target_os = "linux")]
+pub use congestion::suit_thin_streams;
 pub use provider::PROVIDER;
 
 use ironfield_prefetch::Depth;

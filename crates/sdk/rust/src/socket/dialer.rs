@@ -1,6 +1,7 @@
 //! Turns an edge's address into a stream. It also holds what all of a thread's sessions share.
 
 use super::fallback::{Fallback, TlsRoute};
+use super::network;
 use super::resolver::Resolver;
 use super::stream::{Stream, Tcp};
 use super::tls::Tls;
@@ -44,7 +45,7 @@ pub(super) struct Target {
     websocket: Option<Uri>,
     udp: Option<UdpTarget>,
     /// What `host` was resolved to.
-    address: Option<IpAddr>,
+    pub address: Option<IpAddr>,
 }
 
 /// The extra details of a target whose `host` and `port` are for UDP.
@@ -81,6 +82,8 @@ pub(super) struct DialContext {
     /// The session's own TLS state, which is created for its first TLS connection.
     trust: Option<Trust>,
     pub udp: UdpRecord,
+    /// This machine's address and the edge's, when a UDP connection last stalled.
+    pub stalled_path: Option<(Option<IpAddr>, IpAddr)>,
 }
 
 impl DialContext {
@@ -89,6 +92,14 @@ impl DialContext {
         DialContext {
             trust: Some(dialer.trust.with_public_authorities()),
             ..DialContext::default()
+        }
+    }
+
+    /// Gives UDP another chance if this machine has left the network on which it stalled.
+    pub fn forget_another_network(&mut self, now: Time) {
+        let has_changed = |(from, to)| network::source_for(to) != from;
+        if self.udp.is_shunned(now) && self.stalled_path.is_some_and(has_changed) {
+            self.udp = UdpRecord::default();
         }
     }
 
@@ -160,11 +171,10 @@ impl Dialer {
     ) -> io::Result<Option<Box<dyn Stream>>> {
         target.address = self.resolver.resolve(now, &target.host)?;
         let Some(address) = target.address else { return Ok(None) };
-        if let Some(udp) = &target.udp {
+        if let Some(udp) = &mut target.udp {
             return self.open_udp(now, SocketAddr::new(address, target.port), udp, token, context);
         }
-        let connecting = tcp_connect(SocketAddr::new(address, target.port), self.loopback_source);
-        let mut socket = connecting.inspect_err(|_| self.unanswered(target))?;
+        let mut socket = tcp_connect(SocketAddr::new(address, target.port), self.loopback_source)?;
         self.registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         let tcp = Tcp::new(socket);
         let mut tls = |tcp| Tls::new(tcp, &target.host, context.trust(&self.trust));
@@ -180,7 +190,7 @@ impl Dialer {
         &mut self,
         now: Time,
         address: SocketAddr,
-        target: &UdpTarget,
+        target: &mut UdpTarget,
         token: Token,
         context: &mut DialContext,
     ) -> io::Result<Option<Box<dyn Stream>>> {
@@ -191,8 +201,9 @@ impl Dialer {
             loopback_source: self.loopback_source,
         };
         let udp = || Udp::new(now, endpoint(address), &target.key).map(Box::new);
-        let Some(tls) = &target.fallback else { return Ok(Some(udp()?)) };
-        let Some(tls_address) = self.resolver.resolve(now, &tls.host)? else { return Ok(None) };
+        let Some(tls) = &mut target.fallback else { return Ok(Some(udp()?)) };
+        tls.address = self.resolver.resolve(now, &tls.host)?;
+        let Some(tls_address) = tls.address else { return Ok(None) };
         let tls_route = TlsRoute {
             endpoint: endpoint(SocketAddr::new(tls_address, tls.port)),
             host: tls.host.clone(),
@@ -208,6 +219,11 @@ impl Dialer {
         if let Some(address) = target.address {
             self.resolver.unanswered(&target.host, address);
         }
+        let fallback = target.udp.as_ref().and_then(|udp| udp.fallback.as_deref());
+        fallback
+            .filter(|tls| tls.host != target.host)
+            .into_iter()
+            .for_each(|tls| self.unanswered(tls));
     }
 }
 
@@ -261,4 +277,16 @@ fn websocket_target(url: &str) -> Option<Target> {
     let uri: Uri = url.parse().ok()?;
     let target = Target::of_url(&uri, "ws")?;
     Some(Target { websocket: Some(uri), ..target })
+}
+
+#[test]
+fn udp_that_has_stalled_is_shunned_only_on_the_network_where_it_did() {
+    let (now, edge) = (Time::ZERO, Ipv4Addr::LOCALHOST.into());
+    for (stalled_from, is_shunned) in [(edge, true), ([192, 0, 2, 1].into(), false)] {
+        let stalled_path = Some((Some(stalled_from), edge));
+        let mut context = DialContext { stalled_path, ..DialContext::default() };
+        (0..2).for_each(|_| context.udp.stalled(now, true));
+        context.forget_another_network(now);
+        assert_eq!(context.udp.is_shunned(now), is_shunned);
+    }
 }

@@ -3,6 +3,7 @@
 mod dialer;
 mod fallback;
 mod http;
+mod network;
 mod resolver;
 mod stream;
 mod tls;
@@ -222,6 +223,7 @@ impl Sockets {
         dialer: &mut Dialer,
     ) -> io::Result<()> {
         let mut target = Box::new(dialer.target(edge)?);
+        self.context.forget_another_network(now);
         // A standby is in no hurry, so it is not worth a TLS handshake at a busy edge.
         if session.is_standby(conn) && self.context.udp.is_working(now) {
             target.drop_fallback();
@@ -230,7 +232,8 @@ impl Sockets {
         let mut tokens = (self.first_token..).take(Sockets::TOKENS).map(Token);
         let unused = tokens.find(|&token| self.open.iter().all(|socket| socket.token != token));
         let token = unused.unwrap_or(Token(self.first_token));
-        let stream = dialer.open(now, &mut target, token, &mut self.context)?;
+        let stream = dialer.open(now, &mut target, token, &mut self.context);
+        let stream = stream.inspect_err(|_| dialer.unanswered(&target))?;
         self.open.reserve_exact(1);
         self.open.push(Socket {
             conn,
@@ -368,6 +371,7 @@ impl Socket {
             && !std::mem::replace(&mut self.has_stalled, true)
         {
             context.udp.stalled(now, is_unheard);
+            context.stalled_path = self.target.address.map(|to| (network::source_for(to), to));
         }
     }
 

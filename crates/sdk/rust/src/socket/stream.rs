@@ -69,6 +69,8 @@ pub(super) struct Tcp {
 
 impl Tcp {
     pub fn new(socket: TcpStream) -> Tcp {
+        #[cfg(target_os = "linux")]
+        ironfield_transport_tls::suit_thin_streams(&socket);
         Tcp { socket, drained: false, ending: false }
     }
 }
