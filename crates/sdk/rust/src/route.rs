@@ -41,6 +41,9 @@ const ANSWERED_STAGGER: Duration = ms(1000);
 /// Once a turn is this late and the edge has been gone for as long, P8 cannot be kept, and the cell is
 /// probably overloaded. An attempt that has connected then runs alone for as long again.
 const OUTAGE: Duration = ms(2000);
+/// No attempt runs alone for longer than this after its last step. What seems a long path may be an
+/// overloaded edge. If the path is long, the first attempt is welcomed before the second can say `Hello`.
+const STAGGER_MAX: Duration = ms(6000);
 /// How long an attempt runs alone at an edge that has reported a second displacement.
 const DISPLACED_STAGGER: Duration = ms(1500);
 /// How long an attempt may take to connect. A new attempt notices a repaired network sooner than
@@ -325,7 +328,7 @@ impl Route {
     /// Begins no other attempt for `stagger`, or for longer in an outage.
     fn hold_off(&mut self, now: Time, stagger: Duration) {
         let stagger = if self.is_outage(now) { OUTAGE } else { stagger };
-        self.next_dial = self.next_dial.max(now + stagger + self.allowance);
+        self.next_dial = self.next_dial.max(now + STAGGER_MAX.min(stagger + self.allowance));
     }
 
     fn is_outage(&self, now: Time) -> bool {
@@ -744,7 +747,7 @@ impl Route {
         if now >= std::mem::replace(&mut self.abandoned_hellos_until, now + ABANDONED_HELLO_LIFE) {
             self.abandoned_hellos = 0;
         }
-        self.next_dial = self.race_from.max(now + STAGGER + self.allowance);
+        self.next_dial = self.race_from.max(now + STAGGER_MAX.min(STAGGER + self.allowance));
     }
 }
 

@@ -88,9 +88,8 @@ fn a_joining_player_waits_for_its_first_edge_and_so_does_a_spectator_that_has_re
     }
 }
 
-/// The known issue `join-waits-at-a-slow-edge`. The edge answers the handshake, and then says nothing.
+/// The edge answers the handshake, and then says nothing.
 #[test]
-#[should_panic(expected = "the joiner stays with a silent edge")]
 fn a_joiner_tries_another_edge_within_ten_seconds_of_a_slow_handshake() {
     let tries_another = |handshake_ms| {
         let mut rig = Rig::new(None);
@@ -99,9 +98,9 @@ fn a_joiner_tries_another_edge_within_ten_seconds_of_a_slow_handshake() {
         rig.session.connected(rig.now, rig.conns[0].id);
         rig.session.answered(rig.now, rig.conns[0].id);
         let dialed = rig.conns.len();
-        rig.wait(10_000);
+        rig.wait(10_000 - handshake_ms);
         rig.conns.len() > dialed
     };
     assert!(tries_another(100));
-    assert!(tries_another(2900), "the joiner stays with a silent edge");
+    assert!(tries_another(2900) && tries_another(3900), "the joiner stays with a silent edge");
 }
