@@ -28,6 +28,12 @@ impl Files {
         self.bodies.get(&(id, file)).map(|(_, body)| body.clone())
     }
 
+    /// Whether any of a match's files is `wanted`.
+    pub fn has(&self, id: MatchId, wanted: impl Fn(File) -> bool) -> bool {
+        let keys = self.bodies.range((id, File::Head)..).map(|(&key, _)| key);
+        keys.take_while(|key| key.0 == id).any(|key| wanted(key.1))
+    }
+
     /// Makes a file and returns its body. The oldest files make room for it.
     pub fn add(&mut self, id: MatchId, file: File, contents: &[u8]) -> Bytes {
         let (key, body) = ((id, file), body(id, file, contents));

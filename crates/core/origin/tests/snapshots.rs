@@ -73,9 +73,12 @@ fn an_origin_serves_the_newest_snapshot_though_another_origin_offered_it() {
     assert_eq!(status_of_snapshot(200), 200);
 }
 
-/// The known issue `viewer-restarts-a-download`.
 #[test]
-#[should_panic(expected = "the viewer must begin again")]
 fn an_origin_serves_the_snapshot_that_another_offered_before_a_newer_one_came() {
     assert_eq!(status_of_snapshot(100), 200, "the viewer must begin again");
+}
+
+#[test]
+fn a_snapshot_that_the_match_never_had_is_denied_at_once() {
+    assert_eq!([150, 250].map(status_of_snapshot), [404; 2]);
 }

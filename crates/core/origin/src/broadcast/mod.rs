@@ -30,6 +30,7 @@ const BYTES_PER_S: u32 = crate::BYTES_PER_S / 2;
 enum Purpose {
     Tail,
     Offer,
+    OldSnapshot,
     OldTurns,
 }
 
@@ -69,6 +70,11 @@ pub struct Broadcast {
     offer: Option<Offer>,
     offer_good_until: Time,
     download: Option<(SnapshotHeader, Vec<u8>)>,
+    /// The turn of the older snapshot that was last asked for, and its bytes while they come.
+    old_snapshot: Option<TurnNumber>,
+    old_download: Option<(SnapshotHeader, Vec<u8>)>,
+    /// When another may be asked for.
+    old_snapshot_at: Time,
     /// The old chunk that is being read, from the edge or the replay.
     reading: Option<Gathered>,
 }
@@ -94,6 +100,9 @@ impl Broadcast {
             offer: None,
             offer_good_until: Time::ZERO,
             download: None,
+            old_snapshot: None,
+            old_download: None,
+            old_snapshot_at: Time::ZERO,
             reading: None,
         }
     }
@@ -174,10 +183,12 @@ impl Broadcast {
                 frame::put_value(&mut contents, self.spec.as_ref().ok_or(Refusal::NotNamed)?);
             }
             File::Turns(chunk) => return self.chunk(chunk, turns, cx),
-            File::Part { .. } => {
-                // Another origin may have made the offer.
-                if cx.files.get(self.id, file).is_none() {
-                    ready!(self.fresh_offer(cx));
+            File::Part { turn, .. } => {
+                // Another origin may have made the offer, perhaps before there was a newer snapshot.
+                if cx.files.get(self.id, file).is_none()
+                    && ready!(self.fresh_offer(cx)).is_some_and(|it| turn < it.header.claim.turn)
+                {
+                    ready!(self.fetch_old_snapshot(turn, cx));
                 }
                 return Poll::Ready(cx.files.get(self.id, file).ok_or(Refusal::NotNamed));
             }

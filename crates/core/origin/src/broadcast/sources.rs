@@ -55,6 +55,24 @@ impl Broadcast {
         Poll::Pending
     }
 
+    /// Gets the parts of the snapshot of `turn`, if the match still has it. Anybody may name any turn, so
+    /// only one is asked for at a time, and at most one a second.
+    pub(super) fn fetch_old_snapshot(&mut self, turn: TurnNumber, cx: &mut Context) -> Poll<()> {
+        // The first part is the first to be evicted.
+        let is_first = |it| matches!(it, File::Part { turn: of, index: 0, .. } if of == turn);
+        let is_asking = self.views.contains_key(&Purpose::OldSnapshot);
+        let is_recent = cx.now < self.old_snapshot_at;
+        let was_denied = !is_asking && is_recent && self.old_snapshot == Some(turn);
+        if was_denied || self.withdrawn.contains(&turn) || cx.files.has(self.id, is_first) {
+            return Poll::Ready(());
+        }
+        if !is_asking && !is_recent {
+            self.old_snapshot = Some(turn);
+            self.dial(Purpose::OldSnapshot, Start::Snapshot { before: turn + 1 }, cx);
+        }
+        Poll::Pending
+    }
+
     /// Begins to read an old chunk, unless another is being read.
     pub(super) fn begin_read(&mut self, chunk: Chunk, cx: &mut Context) {
         if self.reading.is_some() || cx.now < self.dial_at {
@@ -116,6 +134,7 @@ impl Broadcast {
         match purpose {
             Purpose::Tail => {}
             Purpose::Offer => self.download = None,
+            Purpose::OldSnapshot => self.old_download = None,
             Purpose::OldTurns => self.reading = None,
         }
     }
@@ -212,6 +231,7 @@ impl Broadcast {
                 self.finish_read(reading.chunk, Err(Refusal::TurnsLost), cx);
             }
             (Purpose::Offer, message) => self.read_for_offer(message, cx)?,
+            (Purpose::OldSnapshot, message) => self.read_old_snapshot(message, cx)?,
             (_, ServerMessage::Bye { .. }) => return Err(Malformed::BadMessage),
             _ => {}
         }
@@ -245,22 +265,10 @@ impl Broadcast {
                 self.download = Some((header, Vec::new()));
                 return Ok(());
             }
-            ServerMessage::Chunk(piece) => {
-                let (header, packed) = self.download.as_mut().ok_or(Malformed::BadMessage)?;
-                packed.extend_from_slice(piece);
-                if packed.len() < header.packed_len as usize {
-                    return Ok(());
-                }
-                // The tail may have told of that while this connection's bytes were on their way.
-                if self.withdrawn.contains(&header.claim.turn) {
-                    return Err(Malformed::BadMessage);
-                }
-                let offer = Offer { header: *header, name: PackedDigest::of(packed) };
-                for (part, contents) in offer.parts().zip(packed.chunks(CONTENTS_BYTES_MAX)) {
-                    cx.files.add(self.id, part, contents);
-                }
-                Some(offer)
-            }
+            ServerMessage::Chunk(piece) => match self.take_piece(Purpose::Offer, piece, cx)? {
+                None => return Ok(()),
+                whole => whole,
+            },
             ServerMessage::Welcome(welcome) if welcome.head == 0 => None,
             ServerMessage::Turn(_) | ServerMessage::Bye { why: CloseReason::Ended, .. } => None,
             ServerMessage::Bye { detail, .. } if detail.starts_with(TURNS_LOST) => None,
@@ -270,6 +278,55 @@ impl Broadcast {
         self.offer_good_until = cx.now + OFFER_GOOD_FOR;
         self.hang_up(Purpose::Offer, cx);
         Ok(())
+    }
+
+    fn read_old_snapshot(
+        &mut self,
+        message: ServerMessage,
+        cx: &mut Context,
+    ) -> Result<(), Malformed> {
+        match message {
+            ServerMessage::Snapshot(header) if Some(header.claim.turn) == self.old_snapshot => {
+                self.old_download = Some((header, Vec::new()));
+                return Ok(());
+            }
+            ServerMessage::Chunk(piece) => {
+                self.spend(piece.len(), cx);
+                if self.take_piece(Purpose::OldSnapshot, piece, cx)?.is_none() {
+                    return Ok(());
+                }
+            }
+            ServerMessage::Snapshot(_) | ServerMessage::Turn(_) | ServerMessage::Bye { .. } => {}
+            _ => return Ok(()),
+        }
+        self.old_snapshot_at = cx.now + OFFER_GOOD_FOR;
+        self.hang_up(Purpose::OldSnapshot, cx);
+        Ok(())
+    }
+
+    /// Adds a piece to a snapshot that is being downloaded. Once it is whole, makes its parts and returns its offer.
+    fn take_piece(
+        &mut self,
+        purpose: Purpose,
+        piece: &[u8],
+        cx: &mut Context,
+    ) -> Result<Option<Offer>, Malformed> {
+        let download =
+            if purpose == Purpose::Offer { &mut self.download } else { &mut self.old_download };
+        let (header, packed) = download.as_mut().ok_or(Malformed::BadMessage)?;
+        packed.extend_from_slice(piece);
+        if packed.len() < header.packed_len as usize {
+            return Ok(None);
+        }
+        // The tail may have told of that while this connection's bytes were on their way.
+        if self.withdrawn.contains(&header.claim.turn) {
+            return Err(Malformed::BadMessage);
+        }
+        let offer = Offer { header: *header, name: PackedDigest::of(packed) };
+        for (part, contents) in offer.parts().zip(packed.chunks(CONTENTS_BYTES_MAX)) {
+            cx.files.add(self.id, part, contents);
+        }
+        Ok(Some(offer))
     }
 
     fn withdraw(&mut self, withdrawn: TurnNumber, cx: &mut Context) {

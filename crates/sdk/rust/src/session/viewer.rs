@@ -21,6 +21,9 @@ const HEAD_EVERY: Duration = Duration::from_secs(1);
 /// After this many failures to get a snapshot's next part, the viewer plays from the seed.
 const PART_FAILURES_MAX: u32 = 8;
 
+/// After this many, it asks which snapshot is on offer. Until then an origin may only be fetching the part.
+const PART_FAILURES_TO_ASK: u32 = PART_FAILURES_MAX / 2;
+
 /// What a viewer is said to be connected to. No node has this id.
 const NO_NODE: NodeId = NodeId(0);
 
@@ -34,7 +37,7 @@ pub(super) struct Viewer {
     knows_all_withdrawals: bool,
     /// The snapshot that is being downloaded, and how many of its parts have come.
     download: Option<(Offer, usize)>,
-    /// Whether a part has failed since that was last offered.
+    /// Whether that may no longer be had.
     is_offer_stale: bool,
     part_failures: u32,
     /// The most turns to ask for at once.
@@ -105,6 +108,9 @@ impl Session {
             if let (File::Turns(chunk), 200 | 404) = (file, status) {
                 self.viewer().count_max = chunk.count.div_ceil(2);
             }
+            if let (File::Part { .. }, 200 | 404) = (file, status) {
+                self.viewer().is_offer_stale = true;
+            }
             let why = if status == 200 { "is wrong".into() } else { format!("got a {status}") };
             self.out.setback = Some((id, format!("{file} {why}")));
             let refusal = match status {
@@ -126,7 +132,8 @@ impl Session {
     fn file_failed(&mut self, now: Time, file: File, refusal: Option<Failure>) {
         let viewer = self.viewer();
         if let File::Part { .. } = file {
-            (viewer.is_offer_stale, viewer.part_failures) = (true, viewer.part_failures + 1);
+            viewer.part_failures += 1;
+            viewer.is_offer_stale |= viewer.part_failures >= PART_FAILURES_TO_ASK;
         }
         let is_final = viewer.caches.failed(now, file, refusal.is_some());
         self.out.trace(now, || Trace::Dialed { node: NO_NODE });

@@ -296,3 +296,24 @@ fn the_delayed_turns_of_a_match_that_ends_in_a_pause_are_not_rushed() {
     viewing.run(70);
     assert!(viewing.has_played(0..2000) && viewing.was_even_from(1390));
 }
+
+#[test]
+fn a_viewer_keeps_to_its_snapshot_while_an_origin_fetches_it_and_leaves_one_that_is_gone() {
+    for (status, first_turn) in [(503, 101), (404, 201)] {
+        let mut viewing = Viewing::new(300);
+        viewing.offer(100);
+        let older = viewing.offer;
+        viewing.offer(200);
+        let failures = std::cell::Cell::new(0);
+        viewing.run_with(10, |it, file| match file {
+            File::Offer if failures.get() == 0 => {
+                let mut contents = Vec::new();
+                frame::put_value(&mut contents, &older);
+                (200, sealed(file, &contents))
+            }
+            File::Part { .. } if failures.replace(failures.get() + 1) < 2 => (status, Vec::new()),
+            _ => (200, sealed(file, &it.contents(file))),
+        });
+        assert_eq!(viewing.played[0].1, first_turn);
+    }
+}
