@@ -90,6 +90,9 @@ before the first release.
 | [transports](transports.md) | Our own UDP transport on Noise, compared with QUIC. |
 | [udp-by-default](udp-by-default.md) | Three holes in the UDP transport are closed, and TLS is tried only when no edge is heard. |
 | [bytes](bytes.md) | Repeating only what a path's losses justify, and shorter headers. |
+| [lean-packets](lean-packets.md) | A small turn gets a header of one byte, and a short tag from Ascon. |
+| [repairs](repairs.md) | A lossy path gets repeats, parity or duplicates, by how much it loses. |
+| [players-networks](players-networks.md) | The SDK forgets a network that it has left, and clients' TCP does not use BBR. |
 | [tls](tls.md) | What TLS costs for each turn, and what was tried to lower it. |
 | [full-cores](full-cores.md) | Why a core missed its bound at 55% busy, and why the cost cannot be halved. |
 | [tail](tail.md) | A group's newest turns stay in its log's entries, and rooms keep no copy. |

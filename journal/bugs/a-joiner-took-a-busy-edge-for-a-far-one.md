@@ -1,6 +1,6 @@
 # A joiner took a busy edge for a far one
 
-**State:** open, as `join-waits-at-a-slow-edge`. **Found by:** the simulator's seed 8051187 of `--overload`.
+**State:** fixed. **Found by:** the simulator's seed 8051187 of `--overload`.
 
 ## How it showed
 
@@ -12,8 +12,9 @@ The SDK takes that time for a round trip, and waits as so long a path would need
 
 ## Fix
 
-None has been tried. A player on a path that really is so long must not race a second `Hello`, which would displace its first. A spectator could, at the cost of more handshakes in an overload.
+No attempt runs alone for more than 6 s after its last step. We had feared that a second `Hello` would displace the first on a path that really is so long. But the second
+attempt needs at least a round trip before it can say `Hello`, and the first has at most two left. On the longest path that the SDK allows for, 4 s, the first is welcomed 2 s after the second is dialled.
 
 ## Test
 
-`a_joiner_tries_another_edge_within_ten_seconds_of_a_slow_handshake`, which is expected to fail. It first passes without the trigger.
+`a_joiner_tries_another_edge_within_ten_seconds_of_a_slow_handshake`.

@@ -45,7 +45,7 @@ fn a_client_of_version_1_gets_duplicates_in_place_of_parity() {
 fn parity_repairs_a_turn_of_any_length_at_once_and_the_one_before_if_both_its_packets_were_lost() {
     let mut wire = Wire::new(Path { round_trip: ms(80), ..Path::default() }, 1);
     assert!(wire.until(ms(5000), |wire| wire.connection.is_some()));
-    let mut sent = Vec::new();
+    let mut sent = Vec::<u8>::new();
     // Loses what the server sends in the first `lost_ms` of a period, and says whether the client has all 55 ms into it.
     let mut turn = |wire: &mut Wire, len, lost_ms| {
         let bytes = wire.noise(len);
