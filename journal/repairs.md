@@ -58,4 +58,5 @@ A large turn is now also duplicated on a new path, where a small one is repeated
 | 30, 40 | 70 | 40 | 164 | 118 |
 | 80, 100 | 305 | 317 | 1,584 | 1,692 |
 
-The last path shuffles each packet among three turns, and nothing gained there. Our guess is that shuffled packets count as lost, and shrink the congestion window.
+The last path shuffles each packet among three turns, and nothing gained there. Shuffled packets count as lost, and shrink the congestion window: when losses never shrank it, p99 was 109 ms.
+We kept the window's rule, since a path that polices its rate shows no queue either. Undoing a cut that proves needless was not tried.
