@@ -33,7 +33,7 @@ mod route;
 mod saved_states;
 mod session;
 #[cfg(feature = "sockets")]
-#[expect(clippy::disallowed_methods, clippy::disallowed_types, reason = "it drives the session")]
+#[expect(clippy::disallowed_types, reason = "it drives the session")]
 mod socket;
 mod stalls;
 mod standby;
