@@ -114,7 +114,8 @@ before the first release.
 | [jitter-buffer](jitter-buffer.md) | One late turn sets the playback delay, which then drains away. |
 | [engines](engines.md) | C and C# get replays and rulings through callbacks, and the C# declarations are generated. |
 | [sdk-packages](sdk-packages.md) | What the SDKs make public, how they are packaged, and a real game as a test. |
-| [web](web.md) | The browser SDK is a port, held to the Rust one by shared vectors. |
+| [web](web.md) | The browser SDK began as a port, held to the Rust one by shared vectors. |
+| [one-client](one-client.md) | The browser SDK runs the Rust client's core as WebAssembly. |
 | [hidden-tabs](hidden-tabs.md) | In a hidden tab, a worker keeps time for the client and the runner. |
 
 ## Matches and the API

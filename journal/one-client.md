@@ -1,101 +1,52 @@
-# One client must not cost others
+# One client, written once
 
-An independent review found three ways in which one client, or a crowd of spectators, could harm other people.
-Each was reproduced on real processes before it was mended: three hosts on one machine, over loopback TCP. Both
-binaries were built with the development profile, "before" at `a3b3c74`, and the machine was shared and busy. So
-compare the columns with each other, and not with other pages. Every run that was made is shown.
+## The problem
 
-## A slow upload denied every joiner a snapshot
+The TypeScript SDK repeated 4,100 lines of the Rust client's rules, and 41 of its last 43 commits had changed both.
+Lean turns and prediction were about to be written twice too. The aim was the Rust core behind the same TypeScript
+interface, in at most 120 kB gzipped, with no `await init()` and no Rust for whoever installs the package.
 
-**The problem.** A room asked one seat at a time for a snapshot's bytes, and waited for as long as that seat sent
-32 KiB a second. One seat could hold the room's only upload for 8.5 minutes at the default size limit.
+The two had also drifted. Run against the Rust core, five of the port's tests failed on one difference: the protocol says that a
+`Bye`'s detail *begins* with `superseded:`, and Rust wanted the server's whole sentence.
 
-Only the last option was built.
+## Size
 
-| Option | Verdict |
+Each figure is the WebAssembly alone, after `gzip -9`. The port was 34.5 kB, with its libraries.
+
+| Build | kB |
 |---|---|
-| Raise the least rate | It changes what clients must do, and fails honest players on slow links. |
-| Drop a slow upload and ask the next seat | If all are slow, each one's progress is thrown away and none finishes. |
-| Ask another seat if an upload *will* be slow | A seat chooses its own rate, so it can fool any forecast. |
-| Ask every seat at once | Every player pays for every snapshot. |
-| **Ask one more seat every 2 s, and take the first to finish** | Chosen. It depends only on the clock. |
+| One module, `opt-level = "z"`, full link-time optimisation | 155.0 |
+| The same after `wasm-opt -Oz`, `-Os` or `-O3` | 154.4 to 154.8 |
+| With the standard library built for size, and panics that only trap | 129.8 |
+| The same after the best of seven `wasm-opt` recipes, and then with Zopfli | 128.2, and about 122 |
+| The same with `xz` | 107 |
+| The session alone, and replays with the referee alone | 83.3 and 75.8 |
 
-This is a hedged request. A seat that is overtaken is asked last from then on. The cost is that a snapshot which
-honestly takes over 2 s is uploaded by several players. All uploads count against the host's one memory budget.
+We had guessed that `wasm-opt` would gain a tenth. It makes the file 6% shorter and the gzipped file no shorter, so the build does without it.
+`xz` would fit everything, but needs a decoder in JavaScript that runs before every first frame. That would meet the number and help no player.
 
-Three seats had a state of 4 MiB and a snapshot every 50 turns, and one of them uploaded at 40 KiB a second. Ten
-spectators joined, 7.5 s apart. There was one run with each seat as the slow one.
+So there are two modules. One has all that a page uses: the session, the viewer and `readReplay`. With its JavaScript that came to 106 kB, and a test
+holds it to 120. The other has `adjudicate` and `checkDeterminism`, which run in a backend or a test, and a bundler drops it unless one is imported.
+**A bundle with both is about 175 kB, which is over the aim.** Before gzip, B-trees take 24 kB of it and reading JavaScript's objects about as much.
 
-| | Before | After |
-|---|---|---|
-| Joiners who began at turn 0 | 6, 10, 7 | 0, 0, 0 |
-| Furthest that one began behind the match, in turns | 841, 847, 845 | 112, 100, 103 |
+The standard library's flags are unstable. `scripts/tool` pins the compiler, so they cannot change under us. A panic has no message in a page.
 
-**What remains.** The joiner whose request goes to the slow seat waits only 0.9 s, and then gets an older snapshot,
-or the seed if there is none. That happens once for each slow seat and leader.
+## Loading
 
-## Late hash reports slowed every match on the host
+The module is a string in the script, and is compiled at the first call. So no bundler needs a plugin, no server a media type, and no caller a promise.
+It is deflated before it is put in Base64, because gzip then recovers nearly all that Base64 adds. The price is that a page's Content Security Policy must
+allow `'wasm-unsafe-eval'`, that a server's Brotli gains nothing, and that the first client takes longer to make.
 
-**The problem.** A report about an old turn must be compared with the reports in the segments, because of P17
-(divergence flagged). The disk was read on another thread, but the replica thread then parsed all that had been
-read, and built a row for every turn from the oldest late report to the newest. Two small reports, far apart, made
-it rebuild the whole match three times a second.
+## What a browser needed in the core
 
-Only the last option was built.
+A WebSocket says nothing until all its handshakes are over, and a browser opens one at a time to each address. The port's rules for that moved to
+`route/browser.rs`, behind `Config::browser`.
 
-| Option | Verdict |
-|---|---|
-| Ignore old reports, or read less often | Either breaks P17. |
-| Filter on another thread, and judge on the replica thread | Scattered reports make the filter pass everything. |
-| Index the segments by the turns that they report on | One old report in each segment defeats it. |
-| **Judge on another thread, and send back only the verdicts** | Chosen. |
+The port also threw turns away above 16 MiB, and asked for them again, since its parsed turns cost 512 bytes each. That case is deleted. The core keeps
+a turn in about 110 bytes or its length, up to twice what a match may have. WebAssembly's memory never shrinks, and all clients of one thread share 4 GiB.
 
-The referee now keeps the unjudged turns as a set of spans of 64 turns, and hands them over in a request. A thread of
-its own reads only the reports of each segment, builds rows only near those spans, and judges them with the
-referee's own code. The answer holds about 1,280 turns at most that are owed a flag, and 128 hash intervals for each
-late seat, however old the match is. A room has one such job out at a time. Reports that come meanwhile are merged
-into the answer's rows, or wait for the next job.
+## The console
 
-A second cost turned up on the way. A room that held over 2,048 rows went through all of them on every tick, to prune
-them. It now prunes when it has *gained* that many.
-
-In a match two hours old at 60 turns a second, two seats had reported every turn. One then sent about 24 old reports a
-second for 30 s. The bystanders were matches at 10 turns a second with the same leader.
-
-| | Before | After |
-|---|---|---|
-| Bystanders' turns, of 300 | 172, 106, 141 | 300, 301, 300 |
-| Their longest gap, in ms | 334, 523, 361 | 119, 125, 136 |
-| Elections | 0, 5, 0 | 0, 0, 0 |
-| Most memory that a host used, in MB | 173, 186, 170 | 61, 58, 56 |
-
-**What remains.** A job still parses every report that was sealed after its oldest turn, and the jobs of all rooms
-share one thread on each host. Enough hostile matches on one host could therefore make a flag for a *late* report
-miss its 40 turns. That number was not measured. Turns and prompt reports do not wait for this thread.
-
-## Spectators kept a player out
-
-**The problem.** A room has at most 256 feeds, one for each edge thread that wants its turns, and they went to
-whoever came first. The leader did not know whether a player or a spectator was behind a request.
-
-A higher limit only moves the problem. A reserve for players can be used up too, since a feed that a player opened
-stays open for the spectators who follow. So a request now says whether a player is waiting, and at the limit such a
-request closes the newest feed that holds no seat. Eight seats can hold eight feeds at most, so there always is one.
-If a player arrives while a spectator's request is being refused, the edge asks again in the player's name.
-
-Two thousand spectators connected to three hosts and three gateways with 306 edge threads in all. A player then
-tried each of its six edges.
-
-| | Before | After |
-|---|---|---|
-| Edges that refused the player | 4, 3, 3 | 0, 0, 0 |
-| Spectators turned away by the first edge that they tried | 228, 220, 222 | 173, 214, 206 |
-
-**What remains.** Spectators beyond 256 edge threads are still told to try another edge.
-
-## A seat that has left
-
-Such a seat could still put `Diverged` into other people's match. P17 says that every report counts, however late, so
-its reports cannot all be dropped: a cheat would leave in order to escape a flag. Refusing its connection would not do
-either, since a client that is leaving reconnects in order to see its `Left`. So the room remembers the turn of each
-`Left`, and hears that seat about the turns up to it. A lie about one of those still raises a flag, as P17 demands.
+`cargo run -- dev` must serve a console with no Node, so its bundle is committed, and a test finds a stale one. With the core inside, every change to the Rust
+client would have failed that test. The core is therefore a file of its own, of which only the interface is compared. The console's tests play real
+matches with it, so one that is too old to work fails them.

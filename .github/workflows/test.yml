@@ -27,6 +27,7 @@ jobs:
       - uses: Swatinem/rust-cache@v2
         with:
           cache-directories: .tools
+      - uses: mamba-org/setup-micromamba@v2
       - run: scripts/test
 
   production-build:
@@ -47,6 +48,7 @@ jobs:
       - uses: actions/checkout@v4
       - uses: Swatinem/rust-cache@v2
       - run: apt-get update && apt-get install -y --no-install-recommends jq mono-mcs npm
+      - uses: mamba-org/setup-micromamba@v2
       - run: scripts/check-guide
       - run: cargo test -p ironfield --test clients bevy -- --ignored
 

@@ -7,7 +7,9 @@ import { referenceGame } from "../game/game.js";
 import { adjudicate, adjudicateRegardless, Client, readReplay } from "../sdk/src/index.js";
 import type { Pass, Replay } from "../sdk/src/index.js";
 import { join } from "./support/player.js";
+import { MATCH_ID } from "./support/script.js";
 import { startHosts, until } from "./support/server.js";
+import { fromSketch } from "./support/replays.js";
 
 const game = { begin: () => null, step: () => {}, hash: () => 0n, save: () => Uint8Array.of(7) };
 const hashes = (all: bigint[]) => all.map((hash, seat) => ({ seat, hash }));
@@ -27,12 +29,12 @@ function duel(
     { outcome: outcome ? Uint8Array.of(1) : null, turnsAtOutcome: 2 },
     { outcome: null },
   ];
-  return {
+  return fromSketch({
     spec: { build: rest.build },
     turns: all.map((items, number) => ({ number, items })),
     result: { seats },
     remarks: { reissuedAt: [], snapshots: rest.snapshots },
-  } as unknown as Replay;
+  });
 }
 
 function dishonest(replay: Replay, build?: string): number[] | string {
@@ -80,7 +82,12 @@ test("only a referee of the build that a match names rules on it", () => {
 
 test("a game of another build or of none fails before it dials", () => {
   const dial = () => assert.fail("it has dialled");
-  const pass = { match_id: "", seat: 0, ticket: "T~2~", edges: [{ node: 1, websocket: "a" }] };
+  const pass = {
+    match_id: MATCH_ID,
+    seat: 0,
+    ticket: "T~2~",
+    edges: [{ node: 1, websocket: "a" }],
+  };
   for (const [build, end] of [
     ["1", "is 1"],
     [undefined, "names no `build`"],

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { bundle } from "../console/build.js";
+import { bundle, coreBanner } from "../console/build.js";
 
 test("the committed console is what its sources build to", async () => {
   const files = await bundle();
@@ -12,4 +12,9 @@ test("the committed console is what its sources build to", async () => {
       `${path} is stale: run \`npm run build\` in web/`,
     );
   }
+});
+
+test("the console's committed core has the interface that the console calls", () => {
+  const core = readFileSync(new URL("../console/dist/core.js", import.meta.url), "utf8");
+  assert.equal(core.split("\n")[0], coreBanner(), "run `npm run build` in web/");
 });

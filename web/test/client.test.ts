@@ -3,12 +3,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Failure, SendError } from "../sdk/src/index.js";
-import type { ClientMessage, Start } from "../sdk/src/messages.js";
-import { claimOf, pack } from "../sdk/src/packing.js";
-import { WINDOW_INPUTS } from "../sdk/src/limits.js";
-import { Writer } from "../sdk/src/postcard.js";
+import type { ClientMessage, Start } from "./support/messages.js";
+import { claimOf, pack } from "./support/packing.js";
+import { WINDOW_INPUTS } from "./support/messages.js";
+import { Writer } from "./support/postcard.js";
 import {
-  AFTER_HELLO,
+  MATCH_ID,
   counting,
   framed,
   items,
@@ -21,7 +21,7 @@ import {
 const [DISPLACED, BAD_TICKET] = [4, 7];
 const NEWEST: Start = { kind: "snapshot", before: 2 ** 32 - 1 };
 
-const hello = (start: Start): ClientMessage => ({ kind: "hello", version: 1, ticket: "T", start });
+const hello = (start: Start): ClientMessage => ({ kind: "hello", version: 3, ticket: "T", start });
 const from = (turn: number) => hello({ kind: "turn", turn });
 const input = (seq: number, ...payload: number[]): ClientMessage => {
   return { kind: "input", seq, payload: Uint8Array.from(payload) };
@@ -44,7 +44,7 @@ test("a new edge is asked for the next turn, and gets what was not saved, in ord
   assert.equal(second.url, "b");
   assert.deepEqual(
     second.heard(),
-    framed(from(1), { kind: "want_receipts" }, report, input(6, 11), input(7, 12), {
+    framed(from(1), report, input(6, 11), input(7, 12), {
       kind: "ready",
     }),
   );
@@ -105,7 +105,7 @@ test("reports beyond the window wait for a receipt, and no input overtakes them"
   const seq = client.send(Uint8Array.of(1));
   client.finish();
   const reports = framed(...turns.map((turn) => ({ kind: "report", turn, hash: 7n }) as const));
-  assert.deepEqual(edge.heard().slice(1), reports.slice(0, 8192));
+  assert.deepEqual(edge.heard(), reports.slice(0, 8192));
   edge.say(new Writer().u32(11).u32(1000));
   const rest = [...reports.slice(8192), ...framed(input(seq, 1), { kind: "finish" })];
   assert.deepEqual(edge.heard(), rest);
@@ -260,6 +260,13 @@ test("bad snapshots give way to older ones, and then to the seed", (t) => {
   assert.deepEqual(runner.world, { turns: 41n });
 });
 
+test("a block that unpacks to more than was claimed is refused", (t) => {
+  const { newest, play } = scripted(t, null);
+  const edge = newest().open().welcome({ seat: null, head: 40 });
+  edge.snapshot(claimOf(10, 11n, new Uint8Array(10_000)), 0n, new Uint8Array(1 << 20));
+  assert.deepEqual(play("snapshot_rejected"), [{ kind: "snapshot_rejected", turn: 10 }]);
+});
+
 test("a snapshot is given up if its own turn is disputed, even in a tie", (t) => {
   const { log, newest, play } = scripted(t, null);
   const links = Array.from({ length: 40 }, () => (log.add(), log.link));
@@ -320,7 +327,6 @@ test("a player vouches when it is due, and uploads only what it still has", (t) 
   assert.deepEqual(
     edge.heard(),
     framed(
-      { kind: "want_receipts" },
       { kind: "vouch", claim: claimOf(0, 1n, state) },
       { kind: "cannot_upload", turn: 77 },
       { kind: "upload", turn: 0, packedLen: bytes.length, offset: 0, bytes },
@@ -339,7 +345,7 @@ test("inputs beyond the window wait their turn, and beyond the backlog are refus
   for (let sent = 0; sent < 1024; sent++) client.send(new Uint8Array());
   assert.throws(() => client.send(new Uint8Array()), new SendError("backlog"));
   client.leave();
-  assert.deepEqual(edge.heard().slice(255), framed(input(256), { kind: "want_departure" }));
+  assert.deepEqual(edge.heard().slice(255), framed(input(256)));
   edge.turns(log.add(items.input(0, 1, [])));
   assert.deepEqual(edge.heard(), framed(input(257)));
 });
@@ -365,7 +371,7 @@ test("a ticket fails only when every edge refuses it, and `renew` tries again", 
     wait(20);
   }
   assert.deepEqual(play("failed"), [{ kind: "failed", failure: new Failure("bad_ticket") }]);
-  client.renew({ match_id: "", seat: 0, ticket: "T", edges: [] });
+  client.renew({ match_id: MATCH_ID, seat: 0, ticket: "T", edges: [] });
   assert.deepEqual([dialed.length, client.isOver], [4, false]);
 });
 
@@ -396,19 +402,6 @@ test("a client that keeps displacing itself stops racing", (t) => {
   assert.deepEqual([alone.url, alone.closed], [displaced.url, false]);
   wait(1460);
   assert.equal(newest(), alone);
-});
-
-test("a game that stops playing holds a bounded number of turns, and misses none", (t) => {
-  const { client, dialed, log, newest, play, wait } = scripted(t, null, { fromSeed: true });
-  const edge = newest().open().welcome({ seat: null });
-  const large = items.input(1, 0, Array(200_000).fill(0));
-  while (!edge.closed && log.turns.length < 100) edge.turns(log.add(large));
-  wait(2000);
-  assert.deepEqual([edge.closed, dialed.length], [true, 1]);
-  play();
-  wait(20);
-  assert.equal(client.playedTurns, log.turns.length);
-  assert.deepEqual(newest().open().heard(), framed(from(log.turns.length)));
 });
 
 test("after a late turn, the next is held back so that the pace stays even", (t) => {
@@ -559,7 +552,8 @@ test("a seat that has left before watches, and then leaves at once", (t) => {
   newest()
     .open()
     .welcome({ head: 2 })
-    .turns(log.add(items.left(0)), log.add());
+    .turns(log.add(items.left(0)), log.add())
+    .say(new Writer().u32(12).u32(1));
   assert.deepEqual([play("ended"), client.playedTurns], [[], 2]);
   assert.throws(() => client.send(Uint8Array.of(1)), new SendError("over"));
   assert.throws(() => client.finishWith(Uint8Array.of(1)), new SendError("over"));
@@ -572,7 +566,7 @@ test("leaving ends with no `left`, once the turns before its departure have come
   const edge = newest().open().welcome();
   const seq = client.send(Uint8Array.of(1));
   client.leave();
-  assert.deepEqual(edge.heard().slice(-2), framed({ kind: "want_departure" }, { kind: "leave" }));
+  assert.deepEqual(edge.heard().slice(-1), framed({ kind: "leave" }));
   edge.say(new Writer().u32(12).u32(1)).turns(log.add(items.paused, items.input(0, seq, [1])));
   assert.deepEqual(play("input_saved", "ended"), [{ kind: "input_saved", seq }, { kind: "ended" }]);
 });
@@ -589,8 +583,8 @@ for (const hasOne of [false, true]) {
   });
 }
 
-test("every hello is followed by a request for advice, and a joiner's by one for withdrawals", (t) => {
-  assert.deepEqual(scripted(t).newest().open().heardAll().slice(1), [...AFTER_HELLO, ...WITH_JOIN]);
+test("a joiner's hello is followed by a request for withdrawals", (t) => {
+  assert.deepEqual(scripted(t).newest().open().heardAll().slice(1), WITH_JOIN);
 });
 
 test("an edge that advises that it is congested is given longer, until it takes that back", (t) => {
@@ -606,7 +600,7 @@ test("an edge that advises that it is congested is given longer, until it takes 
 test("only the first attempt goes to an edge that is said to be down, if another is free", (t) => {
   const { client, dialed, log, wait } = scripted(t);
   const edges = [..."abcdef"].map((websocket, at) => ({ node: at + 1, websocket }));
-  client.renew({ match_id: "", seat: 0, ticket: "T", edges });
+  client.renew({ match_id: MATCH_ID, seat: 0, ticket: "T", edges });
   dialed[0]!.open().welcome().turns(log.add()).advice(false, 2, 3, 4, 5);
   wait(1600);
   assert.deepEqual(
@@ -618,7 +612,7 @@ test("only the first attempt goes to an edge that is said to be down, if another
 test("edges that are said to be down have their turn in an outage", (t) => {
   const { client, dialed, log, newest, wait } = scripted(t);
   const edges = [..."abcdef"].map((websocket, at) => ({ node: at + 1, websocket }));
-  client.renew({ match_id: "", seat: 0, ticket: "T", edges });
+  client.renew({ match_id: MATCH_ID, seat: 0, ticket: "T", edges });
   dialed[0]!.open().welcome().turns(log.add()).advice(false, 3).reset();
   for (let count = 0; count < 10; count++) {
     wait(800);
@@ -670,7 +664,6 @@ test("a player whose snapshot has skipped its `left` is told", (t) => {
   const state = counting.save({ turns: 11n });
   const edge = newest().open().welcome({ head: 40 });
   edge.snapshot(claimOf(10, 11n, state), links[10]!, state).turns(...log.turns.slice(11));
-  assert.ok(edge.heard().includes(framed({ kind: "want_departure" })[0]!), "it did not ask");
   edge.say(new Writer().u32(12).u32(40));
   assert.throws(() => client.send(Uint8Array.of(1)), new SendError("over"));
   client.leave();

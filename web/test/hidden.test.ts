@@ -6,7 +6,7 @@ import { setImmediate } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { Client, Runner } from "../sdk/src/index.js";
-import { counting, Edge, items, scripted } from "./support/script.js";
+import { MATCH_ID, counting, Edge, items, scripted } from "./support/script.js";
 
 const BAD_TICKET = 7;
 
@@ -56,7 +56,7 @@ test("a hidden page plays to the end, though its client has failed and been rene
   const { client, log, newest, wait } = scripted(t);
   for (let edges = 0; edges < 3; edges++) (newest().open().bye(BAD_TICKET), wait(20));
   assert.deepEqual([client.isOver, hide()], [true, null]);
-  client.renew({ match_id: "", seat: 0, ticket: "T", edges: [] });
+  client.renew({ match_id: MATCH_ID, seat: 0, ticket: "T", edges: [] });
   newest().open().welcome().turns(log.add(), log.add(items.ended));
   await hide()!();
   assert.deepEqual([client.playedTurns, client.isOver, hide()], [2, true, null]);
@@ -65,7 +65,12 @@ test("a hidden page plays to the end, though its client has failed and been rene
 test("a page frees a match that it has left, though it never plays the last turns", async (t) => {
   const { hide } = page(t);
   const watch = <Kept extends object>(keep: (client: Client) => Kept) => {
-    const pass = { match_id: "", seat: null, ticket: "T", edges: [{ node: 1, websocket: "a" }] };
+    const pass = {
+      match_id: MATCH_ID,
+      seat: null,
+      ticket: "T",
+      edges: [{ node: 1, websocket: "a" }],
+    };
     const client = new Client(pass, { dial: (url) => new Edge(url) as never });
     const kept = keep(client);
     client.leave();

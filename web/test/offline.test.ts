@@ -1,6 +1,5 @@
-// What needs no network: packing, replays, seeking, saved states and the determinism check.
+// What needs no network: replays, seeking, saved states and the determinism check.
 
-import { blake3 } from "@noble/hashes/blake3.js";
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { withSample } from "../console/src/history.js";
@@ -9,16 +8,10 @@ import { referenceGame } from "../game/game.js";
 import { scramble } from "../game/mix.js";
 import { Timeline } from "../game/timeline.js";
 import { checkDeterminism, Malformed, readReplay, type Game } from "../sdk/src/index.js";
-import { claimOf, pack, unpack } from "../sdk/src/packing.js";
-import { Writer } from "../sdk/src/postcard.js";
-import { counting, items, Log, writeSpec } from "./support/script.js";
+import { replayFile as fileOf } from "./support/replays.js";
+import { counting, items, Log, SPEC } from "./support/script.js";
 
-function replayFile(turns: Uint8Array[]): Uint8Array {
-  const header = writeSpec(new Writer().fixed(new Uint8Array(16)).string("final"));
-  const file = new Writer().fixed(new TextEncoder().encode("IFREPLAY\x01\x00"));
-  for (const frame of [header.finish(), ...turns]) file.bytes(frame);
-  return file.fixed(blake3(file.finish())).finish();
-}
+const replayFile = (turns: Uint8Array[]) => fileOf(SPEC, turns);
 
 const log = new Log();
 for (let turn = 0; turn < 800; turn++) {
@@ -27,35 +20,11 @@ for (let turn = 0; turn < 800; turn++) {
 }
 const replay = readReplay(replayFile(log.turns));
 
-test("a state of any length packs and unpacks, whether or not it compresses", () => {
-  for (const len of [0, 1, 14, 15, 16, 269, 270, 271, 70_000]) {
-    for (const byte of [(at: number) => scramble(at), (at: number) => at % 7]) {
-      const state = Uint8Array.from({ length: len }, (_, at) => byte(at));
-      assert.deepEqual(unpack(claimOf(0, 0n, state), pack(state)), state);
-    }
-  }
-});
-
-test("no match in a packed state begins within twelve bytes of its end, as LZ4 requires", () => {
-  for (let tail = 5; tail <= 20; tail++) {
-    // Nothing repeats but the first four bytes, `tail` bytes from the end.
-    const state = Uint8Array.from({ length: 30 + tail }, (_, at) => at);
-    state.copyWithin(30, 0, 4);
-    const packed = pack(state);
-    assert.deepEqual(unpack(claimOf(0, 0n, state), packed), state);
-    assert.ok(tail >= 12 || packed.length === state.length + 2, `${tail} bytes from the end`);
-  }
-});
-
-test("a block that unpacks to more than was claimed is refused", () => {
-  assert.equal(unpack(claimOf(0, 0n, new Uint8Array(100)), pack(new Uint8Array(1 << 20))), null);
-});
-
 test("a replay with a changed byte or a missing turn is refused", () => {
   assert.deepEqual([replay.label, replay.turns.length], ["final", 800]);
   const file = replayFile(log.turns.slice(0, 5));
   file.forEach((byte, at) => assert.throws(() => readReplay(file.with(at, byte ^ 1)), Malformed));
-  assert.throws(() => readReplay(replayFile(log.turns.toSpliced(3, 1))), /turn 3 does not follow/);
+  assert.throws(() => readReplay(replayFile(log.turns.toSpliced(3, 1))), /turn 3 is missing/);
 });
 
 test("a seek in either direction gives the world that playing from the seed gives", () => {
@@ -91,7 +60,7 @@ test("the determinism check passes the reference game, and names each kind of bu
   assert.equal(check(referenceGame), referenceGame.hash(new Timeline(replay).seek(800)));
   let calls = 0;
   const step = (world: { turns: bigint }) => void (world.turns += BigInt(calls++));
-  assert.throws(() => check({ ...counting, step }), /two runs from one seed differ/);
+  assert.throws(() => check({ ...counting, step }), /two runs from the same seed differ/);
   assert.throws(() => check({ ...counting, load: counting.begin as never }), /does not load/);
   const save = () => Uint8Array.of(calls++);
   assert.throws(() => check({ ...counting, save }), /save different bytes/);

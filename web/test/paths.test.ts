@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { Writer } from "../sdk/src/postcard.js";
+import { Writer } from "./support/postcard.js";
 import { scripted, type Edge } from "./support/script.js";
 
 const ONE_PROXY = [1, 2, 3].map((node) => `wss://play.example.com/${node}`);

@@ -4,17 +4,13 @@ import { hexToBytes } from "@noble/hashes/utils.js";
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { SendError, type Notice } from "../sdk/src/index.js";
-import { WINDOW_INPUTS } from "../sdk/src/limits.js";
-import { Reader, Writer } from "../sdk/src/postcard.js";
-import { framed, isAside, items, scripted, type Edge } from "./support/script.js";
+import { WINDOW_INPUTS } from "./support/messages.js";
+import { Reader, Writer } from "./support/postcard.js";
+import { MATCH_ID, framed, isAside, items, scripted, type Edge } from "./support/script.js";
 
 const [DISPLACED, BAD_TICKET] = [4, 7];
 const [LEFT, ASSIGNED] = [items.left(0), Uint8Array.of(3, 0, 0)];
-const [FINISH, LEAVE, WANT_DEPARTURE] = framed(
-  { kind: "finish" },
-  { kind: "leave" },
-  { kind: "want_departure" },
-);
+const [FINISH, LEAVE] = framed({ kind: "finish" }, { kind: "leave" });
 
 const body = (frame: string) => new Reader(new Reader(hexToBytes(frame)).bytes());
 
@@ -62,6 +58,8 @@ function play(t: TestContext, seed: number): void {
     const welcome = { firstSeq: attach(), head: log.turns.length };
     [holder, room.hasLaterLogin] = [edge, false];
     say(edge, () => edge.welcome(welcome));
+    const departure = new Writer().u32(12).u32(log.turns.length);
+    if (seat.hasLeft) say(edge, () => edge.say(departure));
     return log.turns
       .slice(wantsSnapshot ? 0 : next)
       .forEach((it) => say(edge, () => edge.turns(it)));
@@ -85,9 +83,6 @@ function play(t: TestContext, seed: number): void {
       } else if (frame === LEAVE) {
         assert.ok(game.left >= room.occupancy, "an old leave");
         seat.isLeaving = true;
-      } else if (frame === WANT_DEPARTURE && seat.hasLeft) {
-        const departure = new Writer().u32(12).u32(log.turns.length);
-        say(edge, () => edge.say(departure));
       }
     }
   }
@@ -142,7 +137,7 @@ function play(t: TestContext, seed: number): void {
   function renew() {
     const { occupancy, generation } = room;
     game.occupancy = occupancy;
-    client.renew({ match_id: "", seat: 0, occupancy, ticket: `2.${generation}`, edges: [] });
+    client.renew({ match_id: MATCH_ID, seat: 0, occupancy, ticket: `2.${generation}`, edges: [] });
   }
 
   function send(payload: number, count = 1) {

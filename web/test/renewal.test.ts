@@ -2,12 +2,12 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { framed, items, scripted } from "./support/script.js";
+import { MATCH_ID, framed, items, scripted } from "./support/script.js";
 
 const [DISPLACED, BAD_TICKET] = [4, 7];
 const [LEFT, ASSIGNED] = [items.left(0), Uint8Array.of(3, 0, 0)];
 const payload = Uint8Array.of(7);
-const pass = (ticket: string) => ({ match_id: "", seat: 0, ticket, edges: [] });
+const pass = (ticket: string) => ({ match_id: MATCH_ID, seat: 0, ticket, edges: [] });
 
 test("a game that takes its seat back numbers its inputs clear of the other game's", (t) => {
   const { client, log, newest } = scripted(t);

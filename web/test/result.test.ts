@@ -4,9 +4,8 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { blake3 } from "@noble/hashes/blake3.js";
 import { adjudicate, adjudicateRegardless } from "../sdk/src/index.js";
-import { Reader } from "../sdk/src/postcard.js";
-import type { Replay } from "../sdk/src/replay.js";
-import { readRemarks, readWonSnapshots, type Remarks } from "../sdk/src/result.js";
+import type { Remarks } from "../sdk/src/index.js";
+import { fromSketch, remarksOf } from "./support/replays.js";
 
 /** The forfeits of an undecided duel that has these items, one to a turn. Only seat 1 is named. */
 function forfeits(...items: { kind: string; seat: number }[]): number[] {
@@ -14,10 +13,10 @@ function forfeits(...items: { kind: string; seat: number }[]): number[] {
   const all = [started, ...items, ending, { kind: "ended", hashes: [] }];
   const turns = all.map((item, number) => ({ number, items: [item] }));
   const seat = { noShow: false, removed: false, outcome: null };
-  const replay = {
+  const replay = fromSketch({
     turns,
     result: { seats: [seat, { ...seat, player: "bob" }] },
-  } as unknown as Replay;
+  });
   const game = { begin: () => null, step: () => {}, hash: () => 0n };
   return adjudicate(game, replay, () => null).forfeits;
 }
@@ -35,7 +34,7 @@ function ruleAtOnce(items: object[], remarks?: Remarks) {
   const all = [[{ kind: "started", present: [0, 1] }], items, [{ kind: "ended", hashes: [] }]];
   const turns = all.map((items, number) => ({ number, items }));
   const seat = { noShow: false, removed: false, outcome: null };
-  const replay = { turns, result: { seats: [seat, seat] }, remarks } as unknown as Replay;
+  const replay = fromSketch({ turns, result: { seats: [seat, seat] }, remarks });
   const game = { begin: () => null, step: () => {}, hash: () => 0n };
   return adjudicateRegardless(game, replay, () => null);
 }
@@ -65,7 +64,7 @@ test("a seat forfeits if its drop ends the match", () => {
 
 test("a substitute answers only for the hashes of its own turns", () => {
   const lie = { kind: "diverged", turn: 1, hashes: [{ seat: 1, hash: 9n }] };
-  const reissuedAt = (turns: number) => readRemarks(new Reader(Uint8Array.of(1, 1, turns)));
+  const reissuedAt = (turns: number) => remarksOf(1, 1, turns);
   assert.deepEqual(forfeitsAtOnce([lie], reissuedAt(1)), [1]);
   assert.deepEqual(forfeitsAtOnce([lie], reissuedAt(2)), []);
 });
@@ -86,7 +85,7 @@ test("the turns after `ending` decide nothing, and make no liar of a seat that p
       hash: () => 0n,
     };
     const outcomeOf = (world: number[]) => (world.length > decidedAfter ? Uint8Array.of(1) : null);
-    return adjudicate(game, { turns, result: { seats } } as unknown as Replay, outcomeOf);
+    return adjudicate(game, fromSketch({ turns, result: { seats } }), outcomeOf);
   };
   assert.deepEqual(rule(4), {
     outcome: null,
@@ -124,7 +123,7 @@ test("the true outcome is kept though the game writes its memory again", () => {
     step: (world: Buffer) => void world[0]!++,
     hash: () => 0n,
   };
-  const ruling = adjudicate(game, { turns, result: { seats } } as unknown as Replay, (it) => it);
+  const ruling = adjudicate(game, fromSketch({ turns, result: { seats } }), (it) => it);
   assert.deepEqual(ruling, {
     outcome: Uint8Array.of(1),
     honest: [0],
@@ -146,7 +145,7 @@ test("each occupant of a seat answers only for the hashes of its own turns", () 
     const occupants = [{ exit: "removed" }, { fromTurn: 2, exit: null }];
     const replay = { turns, result: { seats: [{ outcome: null, occupants }] } };
     const game = { begin: () => null, step: () => {}, hash: () => 0n };
-    const ruling = adjudicateRegardless(game, replay as unknown as Replay, () => null);
+    const ruling = adjudicateRegardless(game, fromSketch(replay), () => null);
     return [ruling.formerOccupants[0]!.forfeits, ruling.dishonest];
   };
   assert.deepEqual(
@@ -175,7 +174,7 @@ test("seats that change hands and suspensions give no cheat a better ruling", ()
     const replay = { turns, result: { seats }, remarks: { reissuedAt: [], ...remarks } };
     const game = { begin: () => [0], step: (world: number[]) => void world[0]!++, hash: () => 0n };
     const outcomeOf = (world: number[]) => (world[0]! >= decidedBy ? Uint8Array.of(1) : null);
-    return adjudicateRegardless(game, replay as unknown as Replay, outcomeOf);
+    return adjudicateRegardless(game, fromSketch(replay), outcomeOf);
   };
   const backfill = [started, { kind: "left", seat: 0 }, { kind: "dropped", seat: 1 }, assigned];
   const liars = (remarks: object) => {
@@ -222,7 +221,7 @@ function ruleOn(items: object[], second: object, snapshots: object[] = [], start
   const [spec, result] = [{ startTimeoutS, turnHz: 1 }, { seats: [seat, { ...seat, ...second }] }];
   const replay = { spec, turns, result, remarks: { reissuedAt: [], snapshots } };
   const game = { begin: () => null, step: () => {}, hash: () => 0n, save: () => Uint8Array.of(7) };
-  const ruling = adjudicateRegardless(game, replay as unknown as Replay, () => null);
+  const ruling = adjudicateRegardless(game, fromSketch(replay), () => null);
   return { ...ruling, both: [ruling.formerOccupants.map((it) => it.forfeits), ruling.forfeits] };
 }
 
@@ -235,7 +234,7 @@ const occupant = (fromTurn: number | null, exit: string | null, noShow = false) 
 test("false bytes under a true hash are blamed on those who vouched for them", () => {
   const forfeits = (state: number) => {
     const [listed, digest] = [[1, 0, ...new Uint8Array(8), 1, 1], blake3(Uint8Array.of(state))];
-    const snapshots = readWonSnapshots(new Reader(Uint8Array.of(...listed, 1, 1, ...digest)));
+    const { snapshots } = remarksOf(0, 0, ...listed, 1, 1, ...digest);
     const flag = { kind: "diverged", turn: 1, hashes: [{ seat: 1, hash: 9n }] };
     return ruleOn([startedWith(0, 1), flag], {}, snapshots).forfeits;
   };

@@ -2,15 +2,15 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import type { Start } from "../sdk/src/messages.js";
-import { claimOf } from "../sdk/src/packing.js";
-import { Writer } from "../sdk/src/postcard.js";
-import { Smoothness } from "../sdk/src/smoothness.js";
-import { parseTurn } from "../sdk/src/turn.js";
-import { counting, framed, items, scripted } from "./support/script.js";
+import type { Start } from "./support/messages.js";
+import { claimOf } from "./support/packing.js";
+import { Writer } from "./support/postcard.js";
+import { linkOf } from "./support/replays.js";
+import { counting, framed, isAside, items, scripted } from "./support/script.js";
 
+const STALL = "07";
 const NEWS = ["out_of_sync", "resyncing", "snapshot_rejected", "caught_up", "ended"] as const;
-const hello = (start: Start) => framed({ kind: "hello", version: 1, ticket: "T", start })[0];
+const hello = (start: Start) => framed({ kind: "hello", version: 3, ticket: "T", start })[0];
 
 /** Seat 0, which has begun from the snapshot of turn 2 and played turn 10. Its hash of that is 111, not 11. */
 function goneWrong(t: TestContext, resync = true) {
@@ -22,7 +22,7 @@ function goneWrong(t: TestContext, resync = true) {
     const turns = BigInt(turn + 1);
     const state = counting.save({ turns });
     welcome()
-      .snapshot(claimOf(turn, turns, state), parseTurn(log.turns[turn]!).link, state)
+      .snapshot(claimOf(turn, turns, state), linkOf(log.turns[turn]!), state)
       .turns(...log.turns.slice(turn + 1));
     return news();
   };
@@ -126,8 +126,7 @@ test("a reload keeps asking for the upload under way, and waits for it only the 
 });
 
 test("a slow reload is not reported as a stall of the player's line", (t) => {
-  const takeNews = t.mock.method(Smoothness.prototype, "takeNews");
-  const { client, newest, serve, turn, wait } = goneWrong(t);
+  const { client, dialed, newest, serve, turn, wait } = goneWrong(t);
   turn(FLAG, items.snapshotDue);
   for (const edge = newest(); edge === newest();) turn();
   wait(400);
@@ -136,9 +135,10 @@ test("a slow reload is not reported as a stall of the player's line", (t) => {
   turn();
   client.send(Uint8Array.of(1));
   turn();
-  const told = takeNews.mock.calls.flatMap((it) => it.result ?? []);
+  const told = dialed.flatMap((edge) => edge.heardAll()).filter(isAside);
+  assert.ok(told.length > 0);
   assert.deepEqual(
-    told.filter((it) => it.kind === "stall"),
+    told.filter((it) => it.startsWith(STALL, 22)),
     [],
   );
 });

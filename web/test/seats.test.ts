@@ -2,14 +2,13 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Writer } from "../sdk/src/postcard.js";
-import { framed, isAside, items, scripted, type Edge } from "./support/script.js";
+import { Writer } from "./support/postcard.js";
+import { MATCH_ID, framed, isAside, items, scripted, type Edge } from "./support/script.js";
 
 const DISPLACED = 4;
-const PASS = { match_id: "", seat: 0, ticket: "T", edges: [] };
+const PASS = { match_id: MATCH_ID, seat: 0, ticket: "T", edges: [] };
 const login = (firstSeq: number) => framed({ kind: "login", firstSeq });
-const [WANT_PINGS] = framed({ kind: "want_pings" });
-const asides = (edge: Edge) => edge.heardAll().filter((it) => isAside(it) && it !== WANT_PINGS);
+const asides = (edge: Edge) => edge.heardAll().filter(isAside);
 
 test("a game that is superseded fails, and takes its seat back only when renewed", (t) => {
   const { client, dialed, newest, play, wait } = scripted(t);
@@ -30,11 +29,11 @@ test("a game that is superseded fails, and takes its seat back only when renewed
 
 test("a pass for another match or seat is refused, and changes nothing", (t) => {
   const { client, newest } = scripted(t);
-  for (const other of [{ match_id: "01" }, { seat: 1 }, { seat: null }]) {
+  for (const other of [{ match_id: "01".repeat(16) }, { seat: 1 }, { seat: null }]) {
     assert.throws(() => client.renew({ ...PASS, ticket: "U", ...other }), /another match or seat/);
   }
   const start = { kind: "snapshot", before: 2 ** 32 - 1 } as const;
-  const hello = framed({ kind: "hello", version: 1, ticket: "T", start });
+  const hello = framed({ kind: "hello", version: 3, ticket: "T", start });
   assert.deepEqual(newest().open().heard(), hello);
 });
 

@@ -1,10 +1,10 @@
-// The standby connection against scripted edges. The Rust SDK has the same tests.
+// The standby connection against scripted edges.
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import type { Options } from "../sdk/src/index.js";
-import { WINDOW_INPUTS } from "../sdk/src/limits.js";
-import type { ClientMessage } from "../sdk/src/messages.js";
+import { WINDOW_INPUTS } from "./support/messages.js";
+import type { ClientMessage } from "./support/messages.js";
 import { framed, items, scripted, type Edge } from "./support/script.js";
 
 const PERIOD_MS = 100;
@@ -13,7 +13,7 @@ const CONNECTION_NOTICES = ["connected", "interrupted", "failed"] as const;
 
 const input = (seq: number): ClientMessage => ({ kind: "input", seq, payload: Uint8Array.of(7) });
 const hello = (turn: number): ClientMessage => {
-  return { kind: "hello", version: 1, ticket: "T", start: { kind: "turn", turn } };
+  return { kind: "hello", version: 3, ticket: "T", start: { kind: "turn", turn } };
 };
 
 /** `Fetch` frames for these ranges of turns, counted from `first`. */
@@ -57,7 +57,7 @@ function withStandby(t: TestContext) {
   assert.equal(standby.url, "b");
   assert.deepEqual(
     standby.heard(),
-    framed({ kind: "standby", version: 1, ticket: "T" }, { kind: "watch", primary: 1 }),
+    framed({ kind: "standby", version: 3, ticket: "T" }, { kind: "watch", primary: 1 }),
   );
   script.turn(primary);
   standby.alive();
@@ -119,13 +119,17 @@ test("an edge that has just been slow is given longer before the standby takes t
 });
 
 test("a standby that is crowded out is not replaced for four times the usual wait", (t) => {
-  const { dialed, live, primary, standby } = withStandby(t);
-  t.mock.method(Math, "random", () => 0);
-  standby.bye(OVERLOADED);
-  live(primary, 38);
-  assert.equal(dialed.length, 2);
-  live(primary, 4);
-  assert.equal(dialed.length, 3);
+  // The usual wait is 1 to 10 s, so a third of these would be too soon with that.
+  for (let seed = 0; seed < 30; seed++) {
+    t.mock.method(Math, "random", () => seed / 30);
+    const { client, dialed, live, primary, standby } = withStandby(t);
+    standby.bye(OVERLOADED);
+    live(primary, 38);
+    assert.equal(dialed.length, 2);
+    for (let turns = 38; dialed.length < 3; turns++) (assert.ok(turns < 402), live(primary, 1));
+    client.close();
+    t.mock.reset();
+  }
 });
 
 test("a standby that is dead too is given up, and the game is told", (t) => {
@@ -217,7 +221,7 @@ for (const seat of [0, null]) {
     const away = newest().open().welcome({ seat });
     const home = nextDial(away)!;
     assert.equal(home.url, "a");
-    assert.equal(home.heard()[0], framed({ kind: "return", version: 1, ticket: "T" })[0]);
+    assert.equal(home.heard()[0], framed({ kind: "return", version: 3, ticket: "T" })[0]);
     for (let turns = 0; tagged(home.alive().heard(), HELLO).length === 0; turns++) {
       assert.ok(turns * PERIOD_MS < 21_000);
       turn(away);

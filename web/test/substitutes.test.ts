@@ -4,8 +4,8 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { adjudicate } from "../sdk/src/index.js";
-import type { Replay } from "../sdk/src/replay.js";
-import type { Occupant } from "../sdk/src/result.js";
+import type { Occupant } from "../sdk/src/index.js";
+import { fromSketch } from "./support/replays.js";
 
 const TABLE = new URL("../../crates/sdk/rust/tests/substitutes.txt", import.meta.url);
 const PLAYERS = ["bob", "max", "zed"];
@@ -49,7 +49,7 @@ function forfeits(words: string[]): (string | null)[] {
     result: { seats: [rival, { ...rival, noShow, occupants }] },
   };
   const game = { begin: () => null, step: () => {}, hash: () => 0n };
-  const ruling = adjudicate(game, replay as unknown as Replay, () => null);
+  const ruling = adjudicate(game, fromSketch(replay), () => null);
   const former = ruling.formerOccupants.filter((it) => it.forfeits).map((it) => it.player);
   return ruling.forfeits.includes(1) ? [...former, player] : former;
 }

@@ -3,9 +3,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { adjudicate, type Replay } from "../sdk/src/index.js";
-import { Reader } from "../sdk/src/postcard.js";
-import { readUnlisted } from "../sdk/src/unlisted.js";
+import { adjudicate } from "../sdk/src/index.js";
+import { fromSketch, remarksOf } from "./support/replays.js";
 
 /** As the server writes the snapshots of turns 1, 3 and 0, whose hash is 7 and whose bytes are a 9. */
 const UNLISTED =
@@ -14,11 +13,11 @@ const UNLISTED =
 test("a false snapshot that is not listed stops the ruling, and true ones excuse nobody", () => {
   const ended = { kind: "ended", hashes: [7n, 8n].map((hash, seat) => ({ seat, hash })) };
   const all = [[], [], [], [{ kind: "ending" }], [ended]];
-  const replay = {
+  const replay = fromSketch({
     turns: all.map((items, number) => ({ number, items })),
     result: { seats: [{ outcome: null }, { outcome: null }] },
-    remarks: { reissuedAt: [], unlisted: readUnlisted(new Reader(hexToBytes(UNLISTED))) },
-  } as unknown as Replay;
+    remarks: remarksOf(0, 0, 0, 0, ...hexToBytes(UNLISTED)),
+  });
   const game = { begin: () => null, step: () => {}, hash: () => 7n };
   const rule = (more: object) => adjudicate({ ...game, ...more }, replay, () => null).dishonest;
   assert.deepEqual([rule({}), rule({ save: () => Uint8Array.of(9) })], [[1], [1]]);

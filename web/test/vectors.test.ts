@@ -1,24 +1,16 @@
-// The SDK and the game against docs/vectors.json, which the Rust code writes.
+// The SDK, the game and the scripted edges' encoder against docs/vectors.json, which the Rust code writes.
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { ReportedParts } from "../sdk/src/parts.js";
 import { decodeWorld, encodeWorld, hashWorld } from "../game/state.js";
 import { newWorld, step } from "../game/world.js";
-import { FrameSplitter } from "../sdk/src/frames.js";
-import { SERVER_FRAME_MAX } from "../sdk/src/limits.js";
-import {
-  decode,
-  encode,
-  SPEAKS_VERSION_2,
-  versionFor,
-  type ClientMessage,
-} from "../sdk/src/messages.js";
-import { claimOf, unpack } from "../sdk/src/packing.js";
-import { Malformed, Reader, Writer } from "../sdk/src/postcard.js";
-import { follows, formatHash, genesis, parseTurn } from "../sdk/src/turn.js";
+import { formatHash, Malformed, readReplay, type Turn } from "../sdk/src/index.js";
+import { encode, SPEAKS_VERSION_2, type ClientMessage } from "./support/messages.js";
+import { Reader, Writer } from "./support/postcard.js";
+import { chained, genesis, replayFile } from "./support/replays.js";
+import { isAside, scripted } from "./support/script.js";
 
 const snake = (name: string) => name.replace(/(?<=.)[A-Z]/g, "_$&").toLowerCase();
 const camel = (name: string) => name.replace(/_(.)/g, (_, first) => first.toUpperCase());
@@ -78,12 +70,18 @@ function each(cases: any[], check: (one: any) => void): void {
   cases.forEach(check);
 }
 
-test("the version and the varints", () => {
-  assert.deepEqual([versionFor("TICKET"), versionFor("2.TICKET")], [vectors.version, 2]);
+/** The SDK's reading of a turn's items, whatever the turn's number and link. */
+function parseTurn(turn: Uint8Array): Turn {
+  const from = new Reader(turn.subarray(0, -8));
+  from.u32();
+  return readReplay(replayFile({}, chained({}, [from.fixed(from.remaining)]))).turns[0]!;
+}
+
+test("the varints", () => {
   each(vectors.varints, ({ hex, value }) => {
     assert.equal(bytesToHex(new Writer().u64(BigInt(value)).finish()), hex);
     assert.equal(new Reader(bytes(hex)).u64(), BigInt(value));
-    if (value >= 2 ** 32) return assert.throws(() => new Reader(bytes(hex)).u32(), Malformed);
+    if (value >= 2 ** 32) return assert.throws(() => new Reader(bytes(hex)).u32());
     assert.equal(bytesToHex(new Writer().u32(Number(value)).finish()), hex);
     assert.equal(new Reader(bytes(hex)).u32(), Number(value));
   });
@@ -102,51 +100,45 @@ test("every aside encodes to its frame", () => {
   });
 });
 
-test("a game's parts encode to their frames", () => {
+test("a game's parts encode to their frames", (t) => {
   const { has_parts, frame, message } = vectors.parts;
   const given = message.parts.map(([name, hash]: string[]) => [name, BigInt(`0x${hash}`)]);
-  const [parts, sent] = [new ReportedParts(), [] as string[]];
-  parts.offer(() => assert.fail("it has no parts yet"));
-  parts.keep(message.turn, BigInt(`0x${message.hash}`), given, 10);
-  assert.throws(() => parts.keep(610, 0n, [given[0], given[0]], 10), /same name/);
-  assert.throws(() => parts.keep(610, 0n, [["金".repeat(22), 0n]], 10), /64 bytes/);
-  parts.offer((it) => sent.push(bytesToHex(encode(it))));
-  parts.answer(message.turn, (it) => sent.push(bytesToHex(encode(it))));
-  assert.deepEqual(sent, [has_parts, frame]);
+  const { client, newest, wait } = scripted(t);
+  const edge = newest().open().welcome();
+  wait(20);
+  assert.ok(!edge.heardAll().includes(has_parts), "it has no parts yet");
+  client.reportParts(message.turn, BigInt(`0x${message.hash}`), given);
+  assert.throws(() => client.reportParts(610, 0n, [given[0], given[0]]), /same name/);
+  assert.throws(() => client.reportParts(610, 0n, [["金".repeat(22), 0n]]), /64 bytes/);
+  wait(20);
+  edge.say(new Writer().u32(16).u32(message.turn));
+  assert.deepEqual(edge.heardAll().filter(isAside), [has_parts, frame]);
 });
 
-test("every server frame decodes to its message, even a byte at a time", () => {
-  const names = { Turn: "bytes", Chunk: "bytes", Welcome: "welcome", Snapshot: "header" };
-  const frames = new FrameSplitter(SERVER_FRAME_MAX);
-  each([...vectors.server_messages, ...vectors.optional_server_messages], ({ frame, message }) => {
-    for (const byte of bytes(frame)) {
-      assert.equal(frames.take(), null);
-      frames.push(Uint8Array.of(byte));
-    }
-    assert.deepEqual(decode(frames.take()!), variant(message, names));
-  });
-});
-
-test("every malformed frame is refused", () => {
+test("every malformed frame is refused", (t) => {
+  const { newest, wait } = scripted(t);
   each(vectors.malformed_server_frames, ({ frame, why }) => {
-    const frames = new FrameSplitter(SERVER_FRAME_MAX);
-    frames.push(bytes(frame));
-    assert.throws(() => decode(frames.take()!), Malformed, why);
+    assert.ok(newest().open().welcome().sayRaw(bytes(frame)).closed, why);
+    wait(800);
   });
 });
 
 test("the turns parse, and chain from the seed", () => {
-  let link = genesis(typed(vectors.chain.spec));
-  assert.equal(formatHash(link), vectors.chain.genesis);
-  each(vectors.chain.turns, (want) => {
-    const turn = parseTurn(bytes(want.hex));
-    assert.deepEqual([turn.number, turn.items], [want.number, want.items.map(item)]);
-    assert.ok(follows(turn, link) && !follows(turn, link ^ 1n));
-    assert.equal(formatHash((link = turn.link)), want.link);
+  const [spec, wanted] = [typed(vectors.chain.spec), vectors.chain.turns];
+  assert.equal(formatHash(genesis(spec)), vectors.chain.genesis);
+  const all = wanted.map((want: any) => bytes(want.hex));
+  const { turns } = readReplay(replayFile(spec, all));
+  assert.throws(() => readReplay(replayFile({ ...spec, seed: spec.seed ^ 1n }, all)), Malformed);
+  each(wanted, (want) => {
+    const { number, items, link } = turns[want.number]!;
+    assert.deepEqual(
+      [number, items, formatHash(link)],
+      [want.number, want.items.map(item), want.link],
+    );
   });
 });
 
-test("stalls, lag and pings have the bytes that the Rust SDK gives them", () => {
+test("stalls, lag and pings have the bytes that the Rust SDK gives them", (t) => {
   const { smoothness_sent: sent, pings_received: received } = vectors.version_2;
   const stall = { kind: "stall", turn: 300, waitMs: 164_000, agoMs: 20 } as const;
   const frames = [
@@ -155,15 +147,19 @@ test("stalls, lag and pings have the bytes that the Rust SDK gives them", () => 
     encode({ kind: "lag", turns: 200 }),
   ];
   frames.forEach((frame, at) => assert.equal(bytesToHex(frame), sent[at].frame));
-  const seats = [{ roundTripMs: 180, lagTurns: 3 }];
-  assert.deepEqual(decode(bytes(received.frame).subarray(1)), { kind: "pings", seats });
+  const { client, newest } = scripted(t);
+  newest().open().welcome().sayRaw(bytes(received.frame));
+  assert.deepEqual(client.seatStats(0), { pingMs: 180, lagMs: 300 });
 });
 
-test("signals and the backend's events have the bytes of version 2", () => {
+test("signals and the backend's events have the bytes of version 2", (t) => {
   const { ping, turns, signal_sent: sent, signal_received: received } = vectors.version_2;
   assert.equal(bytesToHex(encode({ kind: "ping", token: SPEAKS_VERSION_2 })), ping.frame);
-  assert.equal(bytesToHex(encode({ kind: "signal", ...typed(sent.message) })), sent.frame);
-  assert.deepEqual(decode(bytes(received.frame).subarray(1)), variant(received.message));
+  const [{ client, newest }, { to, payload }] = [scripted(t), typed(sent.message)];
+  const edge = newest().open().welcome().sayRaw(bytes(received.frame));
+  client.signal(to, payload);
+  assert.equal(edge.heardAll().at(-1), sent.frame);
+  assert.deepEqual({ kind: "signal", ...client.nextSignal() }, variant(received.message));
   each(turns, (want) => assert.deepEqual(parseTurn(bytes(want.hex)).items, want.items.map(item)));
 });
 
@@ -176,11 +172,12 @@ test("the events of a large match parse, in their one encoding", () => {
   }
 });
 
-test("the snapshot unpacks to its digest", () => {
-  const { digest, packed, state } = vectors.snapshot;
-  const claim = claimOf(0, 0n, bytes(state));
-  assert.equal(bytesToHex(claim.digest), digest);
-  assert.deepEqual(unpack(claim, bytes(packed)), bytes(state));
+test("the snapshot unpacks to its digest", (t) => {
+  const [{ digest, packed, state }, { client, newest }] = [vectors.snapshot, scripted(t)];
+  const header = new Writer().u32(2).u32(0).hash(0n).fixed(bytes(digest)).u32(bytes(state).length);
+  const edge = newest().open().welcome({ head: 1 });
+  edge.say(header.hash(0n).u32(bytes(packed).length)).say(new Writer().u32(3).bytes(bytes(packed)));
+  assert.deepEqual(client.nextRequest(), { kind: "restore", turn: 0, state: bytes(state) });
 });
 
 test("the reference game reaches the hashes and the bytes of the Rust one", () => {

@@ -3,21 +3,23 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
-import { concatBytes } from "@noble/hashes/utils.js";
-import { checksum } from "../sdk/src/broadcast.js";
+import { blake3 } from "@noble/hashes/blake3.js";
+import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { Client, Runner, type Notice } from "../sdk/src/index.js";
-import { claimOf, pack } from "../sdk/src/packing.js";
-import { Writer } from "../sdk/src/postcard.js";
-import { parseTurn } from "../sdk/src/turn.js";
-import { counting, items, Log, writeSpec } from "./support/script.js";
+import { claimOf, pack } from "./support/packing.js";
+import { Writer } from "./support/postcard.js";
+import { linkOf, writeSpec } from "./support/replays.js";
+import { MATCH_ID, counting, items, Log, SPEC } from "./support/script.js";
 
 const [LIVE, ENDED, CUT_OFF] = [0, 1, 2];
 /** The status of a response that never comes. */
 const SILENCE = 0;
-const PASS = { match_id: "ab", seat: null, ticket: "T", edges: [], caches: ["one", "two"] };
+const PASS = { match_id: MATCH_ID, seat: null, ticket: "T", edges: [], caches: ["one", "two"] };
 
 const range = (from: number, until: number) => [...Array(until - from).keys()].map((n) => from + n);
-const sealed = (name: string, bytes: Uint8Array) => concatBytes(bytes, checksum("ab", name, bytes));
+const checksum = (name: string, bytes: Uint8Array) =>
+  blake3(concatBytes(utf8ToBytes(`${MATCH_ID}/${name}`), bytes), { dkLen: 8 });
+const sealed = (name: string, bytes: Uint8Array) => concatBytes(bytes, checksum(name, bytes));
 
 /** A match whose head names so many `turns`. A fault is a status, or a body in place of the right one. */
 function viewing(t: TestContext, turns: number, { length = 1000, caches = PASS.caches } = {}) {
@@ -34,7 +36,7 @@ function viewing(t: TestContext, turns: number, { length = 1000, caches = PASS.c
     const [[kind, first, count], to] = [name.split(/[-.]/), new Writer()];
     const state = counting.save({ turns: BigInt(cache.offered + 1) });
     if (kind === "snapshot") return pack(state);
-    if (kind === "spec") writeSpec(to);
+    if (kind === "spec") writeSpec(to, SPEC);
     if (kind === "turns") log.turns.slice(+first!, +first! + +count!).forEach((it) => to.bytes(it));
     if (kind === "head") {
       to.u32(cache.turns).u8(cache.stage).bool(!!cache.withdrawn);
@@ -42,7 +44,7 @@ function viewing(t: TestContext, turns: number, { length = 1000, caches = PASS.c
     }
     if (kind === "offer" && to.bool(cache.offered > 0) && cache.offered > 0) {
       const { turn, hash, digest, len } = claimOf(cache.offered, BigInt(cache.offered + 1), state);
-      to.u32(turn).hash(hash).fixed(digest).u32(len).hash(parseTurn(log.turns[turn]!).link);
+      to.u32(turn).hash(hash).fixed(digest).u32(len).hash(linkOf(log.turns[turn]!));
       to.u32(pack(state).length).fixed(digest);
     }
     return to.finish();

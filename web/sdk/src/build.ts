@@ -6,13 +6,7 @@ export function buildOf({ ticket }: { ticket: string }): string | undefined {
   return ticket.split("~")[1];
 }
 
-/** Why a game or a referee of the build `own` may not play a match that needs `needed`, if it may not. */
-export function misfit(own: string | undefined, needed: string | undefined): string | null {
-  if (needed === undefined || needed === own) return null;
-  return `the match needs build ${needed} of the game, and this ${own === undefined ? "names no `build`" : `is ${own}`}`;
-}
-
-/** The ticket as a game of the build `own` shows it. */
-export function shownBy(own: string | undefined, ticket: string): string {
-  return ticket.endsWith("~") ? ticket + (own ?? "") : ticket;
+/** Why a game of the build `own` may not play the match of this pass, as a sentence for people. */
+export function misfit(own: string | undefined, pass: { ticket: string }): string {
+  return `the match needs build ${buildOf(pass)} of the game, and this ${own === undefined ? "names no `build`" : `is ${own}`}`;
 }

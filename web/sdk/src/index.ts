@@ -1,22 +1,18 @@
 // The Ironfield client for browsers and Node. For a tutorial, see docs/guide.md in the repository.
 
+export type { CloseReason, EdgeAddress, MatchSpec, Pass, Refusal } from "../core/client-types.js";
+export type { Input, MatchEvent, Request, SeatHash, Turn } from "../core/client-types.js";
+export type { MatchResult, Occupant, Remarks, Replay, SeatResult } from "../core/client-types.js";
+export type { SeatStats, Signal, Stats } from "../core/client-types.js";
+export type { FormerOccupant, Ruling } from "../core/referee-types.js";
 export { buildOf } from "./build.js";
-export type { Fetch } from "./caches.js";
-export { Client, type Options, type Pass, type Stats } from "./client.js";
-export type { Dial, Socket } from "./connection.js";
-export { checkDeterminism } from "./determinism.js";
-export type { CloseReason, EdgeAddress, Refusal } from "./messages.js";
+export { Client, type Options, type Parts } from "./client.js";
 export { whileHidden } from "./hidden.js";
-export { Failure, SendError, type Notice } from "./notice.js";
-export type { Parts } from "./parts.js";
-export type { Request } from "./playback.js";
-export { Malformed } from "./postcard.js";
-export { readReplay, type Replay } from "./replay.js";
-export { adjudicate, adjudicateRegardless, AdjudicationError, type Ruling } from "./result.js";
-export type { FormerOccupant, MatchResult, Occupant, Remarks, SeatResult } from "./result.js";
+export { Failure, Malformed, SendError, SignalError, type Notice } from "./notice.js";
+export { adjudicate, adjudicateRegardless, AdjudicationError } from "./referee.js";
+export { checkDeterminism } from "./referee.js";
+export { readReplay } from "./replay.js";
 export { Runner, type Game } from "./runner.js";
-export { SignalError, type Signal } from "./signals.js";
-export type { SeatStats } from "./smoothness.js";
-export { periodMs, type MatchSpec } from "./spec.js";
+export type { Dial, Fetch, Socket } from "./socket.js";
+export { periodMs } from "./spec.js";
 export { formatHash, hasEvent, inputsOf, suspends } from "./turn.js";
-export type { Input, MatchEvent, SeatHash, Turn } from "./turn.js";

@@ -1,10 +1,8 @@
 // Carries out a client's requests for any game that implements the five functions of `Game`.
 
-import type { Client } from "./client.js";
-import type { Parts } from "./parts.js";
-import type { Request } from "./playback.js";
-import type { MatchSpec } from "./spec.js";
-import { isRequestedEnding, type Turn } from "./turn.js";
+import type { MatchSpec, Request, Turn } from "../core/client-types.js";
+import type { Client, Parts } from "./client.js";
+import { isRequestedEnding } from "./turn.js";
 
 /** A deterministic game. Each function must depend on nothing but its arguments. */
 export interface Game<World> {

@@ -3,19 +3,14 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { TestContext } from "node:test";
 import { Client, Runner, type Game, type Notice, type Options } from "../../sdk/src/index.js";
-import { encode, type ClientMessage, type SnapshotClaim } from "../../sdk/src/messages.js";
-import { pack } from "../../sdk/src/packing.js";
-import { Reader, Writer } from "../../sdk/src/postcard.js";
-import { genesis, nextLink } from "../../sdk/src/turn.js";
+import { encode, type ClientMessage, type SnapshotClaim } from "./messages.js";
+import { pack } from "./packing.js";
+import { Reader, Writer } from "./postcard.js";
+import { genesis, nextLink, writeSpec } from "./replays.js";
 
+export const MATCH_ID = "ab".repeat(16);
 export const SILENCE_MS = 400;
-const SPEC = { seats: 3, seed: 7n, setup: "" };
-
-export function writeSpec(to: Writer, seats = SPEC.seats): Writer {
-  to.u8(seats).u8(10).u64(SPEC.seed).string(SPEC.setup);
-  for (const setting of [0, 10, 600, 1 << 20, 16384, 60, 30, 120, 300]) to.u32(setting);
-  return to;
-}
+export const SPEC = { seats: 3, seed: 7n, setup: "" };
 
 /** The bytes of a turn's items. */
 export const items = {
@@ -66,19 +61,32 @@ export class Edge extends EventTarget {
   /** How many WebSocket messages the client has sent. */
   sends = 0;
   private frames: Uint8Array[] = [];
+  private isOpen = false;
+  private leanSeq = 0;
+  private leanTurn = 0;
 
   constructor(readonly url: string) {
     super();
   }
 
   send(bytes: Uint8Array): void {
+    if (!this.isOpen) throw new Error("a WebSocket takes nothing until it has opened");
     this.sends++;
-    while (bytes.length > 0) {
-      const from = new Reader(bytes);
-      from.fixed(from.u32());
-      this.frames.push(bytes.subarray(0, bytes.length - from.remaining));
-      bytes = from.fixed(from.remaining);
+    for (const from = new Reader(bytes); from.remaining > 0;)
+      this.frames.push(this.plain(from.bytes()));
+  }
+
+  /** A frame with this body. A lean input or report is given its plain form. */
+  private plain(body: Uint8Array): Uint8Array {
+    const from = new Reader(body);
+    const tag = from.u8();
+    if (tag >= 0x80) {
+      this.leanTurn = tag === 0xff ? from.u32() : this.leanTurn + tag - 0x80;
+      return encode({ kind: "report", turn: this.leanTurn, hash: from.finish(from.hash()) });
     }
+    if (tag !== 0x40 && tag !== 0x41) return new Writer().bytes(body).finish();
+    this.leanSeq = tag === 0x41 ? from.u32() : this.leanSeq + 1;
+    return encode({ kind: "input", seq: this.leanSeq, payload: from.fixed(from.remaining) });
   }
 
   close(): void {
@@ -90,13 +98,13 @@ export class Edge extends EventTarget {
     return this.frames.splice(0).map(bytesToHex);
   }
 
-  /** The same, but for `AFTER_HELLO`, `WITH_JOIN` and asides. */
+  /** The same, but for `WITH_JOIN` and asides. */
   heard(): string[] {
-    const isRoutine = (frame: string) => [...AFTER_HELLO, ...WITH_JOIN].includes(frame);
-    return this.heardAll().filter((frame) => !isRoutine(frame) && !isAside(frame));
+    return this.heardAll().filter((frame) => !WITH_JOIN.includes(frame) && !isAside(frame));
   }
 
   open(): this {
+    this.isOpen = true;
     this.dispatchEvent(new Event("open"));
     return this;
   }
@@ -106,13 +114,16 @@ export class Edge extends EventTarget {
   }
 
   say(body: Writer): this {
-    const data = new Writer().bytes(body.finish()).finish().slice().buffer;
-    this.dispatchEvent(new MessageEvent("message", { data }));
+    return this.sayRaw(new Writer().bytes(body.finish()).finish());
+  }
+
+  sayRaw(bytes: Uint8Array): this {
+    this.dispatchEvent(new MessageEvent("message", { data: bytes.slice().buffer }));
     return this;
   }
 
   welcome({ seat = 0 as number | null, head = 0, firstSeq = 1, seats = SPEC.seats } = {}): this {
-    const to = writeSpec(new Writer().u32(1), seats);
+    const to = writeSpec(new Writer().u32(1), { seats });
     if (seat === null) to.u8(0);
     else to.u8(1).u8(seat);
     return this.say(to.u32(head).u32(firstSeq).u32(SILENCE_MS));
@@ -149,10 +160,7 @@ export function framed(...messages: ClientMessage[]): string[] {
 
 export const isAside = (frame: string) => frame.startsWith("0103ffffffff0f", 2);
 
-/** What follows every `hello`. */
-export const AFTER_HELLO = framed({ kind: "ping", token: 0xf1e1d002 }, { kind: "want_advice" });
-
-/** What follows that, if the `hello` asks for a snapshot. */
+/** What follows a `hello` that asks for a snapshot. */
 export const WITH_JOIN = framed({ kind: "loaded", turn: 2 ** 32 - 1 });
 
 /** Its world is how many turns it has played, which is also its hash. */
@@ -177,7 +185,7 @@ export function scripted(
   const dialed: Edge[] = [];
   const dial = (url: string) => (dialed.push(new Edge(url)), dialed.at(-1) as never);
   const edges = urls.map((websocket, index) => ({ node: index + 1, websocket }));
-  const pass = { match_id: "", seat, ticket: "T", edges };
+  const pass = { match_id: MATCH_ID, seat, ticket: "T", edges };
   const client = new Client(pass, { jitterBuffer: false, standby: false, dial, ...options });
   const runner = new Runner(client, counting);
   return {

@@ -155,6 +155,11 @@ impl Playback {
         self.request.is_none() && self.turns.is_empty()
     }
 
+    pub fn is_ending_next(&self) -> bool {
+        let next = self.turns.front().filter(|it| it.has_events && self.request.is_none());
+        next.is_some_and(|it| it.turn.turn().events().any(|it| matches!(it, Event::Ending { .. })))
+    }
+
     pub fn is_full(&self) -> bool {
         self.waiting_bytes > if self.is_paced { PACED_BYTES_HIGH } else { WAITING_BYTES_HIGH }
     }

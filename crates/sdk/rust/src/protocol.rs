@@ -5,9 +5,9 @@
 
 pub use ironfield_protocol::client::{CloseReason, Refusal};
 pub use ironfield_protocol::{
-    Agreement, CutOff, CutOffReason, EdgeAddress, Exit, InputSeq, Link, MatchId, MatchResult,
-    MatchSpec, NodeId, Occupant, Outcome, Pass, PassGeneration, Seat, SeatResult, SeatSet,
-    StateHash, Time, TurnNumber,
+    Agreement, CutOff, CutOffReason, Digest, EdgeAddress, Exit, InputSeq, Link, MatchId,
+    MatchResult, MatchSpec, NodeId, Occupant, Outcome, Pass, PassGeneration, Remarks, Seat,
+    SeatResult, SeatSet, StateHash, Time, TurnNumber, UnlistedSnapshots, WonSnapshot,
 };
 
 /// Turns, and the inputs and events in them.

@@ -7,6 +7,8 @@
 //!
 //! The times here are for a round trip of up to 300 ms. A longer one adds its `allowance` to them.
 
+pub(crate) mod browser;
+
 use crate::Notice;
 use crate::output::{ConnId, Effect, Output};
 use crate::standby;
@@ -186,6 +188,7 @@ pub(crate) struct Route {
     backed_off: bool,
     jitter: Duration,
     rng: fastrand::Rng,
+    browser: Option<Box<browser::Browser>>,
 }
 
 impl Route {
@@ -226,6 +229,7 @@ impl Route {
             backed_off: false,
             jitter: Duration::ZERO,
             rng: fastrand::Rng::with_seed(seed),
+            browser: None,
         };
         route.prefer(edges);
         route
@@ -305,6 +309,7 @@ impl Route {
             let sample = now - *at;
             self.measured(id, sample);
             self.allowance = path_allowance(self.round_trip());
+            self.note_path();
         }
     }
 
@@ -407,6 +412,7 @@ impl Route {
         self.edges.iter_mut().for_each(|edge| edge.rejected = false);
         (self.current, self.silence, self.unheard_from) = (Some(winner), silence, Time::NEVER);
         self.allowance = path_allowance(self.round_trip());
+        self.note_path();
         (self.first_rejection, self.interrupted, self.next_dial) = (None, false, Time::ZERO);
         (self.is_congested, self.down, self.has_tried_one) = (false, Vec::new(), false);
         if !self.expects_turn {
@@ -658,8 +664,11 @@ impl Route {
         let heeds_advice = self.has_tried_one && !self.is_outage(now);
         let is_down =
             |&at: &usize| heeds_advice && self.down.contains(&self.edges[at].address.node);
-        if let Some(at) = rotation.filter(ready).min_by_key(is_down) {
+        if let Some(at) = rotation.filter(ready).min_by_key(is_down)
+            && self.clear_way(now, at, out)
+        {
             self.dial(now, at, ticket, start, out);
+            self.await_opening(now);
         }
     }
 
@@ -721,26 +730,28 @@ impl Route {
         self.begin(now, attempt, ticket, out);
     }
 
-    fn begin(&mut self, now: Time, attempt: Conn, ticket: &str, out: &mut Output) {
-        out.trace(now, || Trace::Dialed { node: attempt.node });
-        out.send(
-            now,
-            attempt.id,
-            ClientMessage::Hello { version: VERSION_3, ticket, start: attempt.start },
-        );
+    fn greet(&self, now: Time, id: ConnId, ticket: &str, start: Start, out: &mut Output) {
+        out.send(now, id, ClientMessage::Hello { version: VERSION_3, ticket, start });
         // After the `Welcome` it could be too late, since the rest of the match may come with that.
-        let loaded = match attempt.start {
+        let loaded = match start {
             Start::Turn(_) => self.loaded,
             Start::Snapshot { .. } => Some(ANY_SNAPSHOT),
         };
         if let Some(turn) = loaded {
-            out.send(now, attempt.id, ClientMessage::Loaded { turn });
+            out.send(now, id, ClientMessage::Loaded { turn });
         }
         if let Some(login) = self.login {
-            out.send_aside(now, attempt.id, Aside::Login(login));
+            out.send_aside(now, id, Aside::Login(login));
         }
         if let Some(link) = self.link {
-            out.send_aside(now, attempt.id, Aside::Link(link));
+            out.send_aside(now, id, Aside::Link(link));
+        }
+    }
+
+    fn begin(&mut self, now: Time, attempt: Conn, ticket: &str, out: &mut Output) {
+        out.trace(now, || Trace::Dialed { node: attempt.node });
+        if self.browser.is_none() || attempt.was_standby {
+            self.greet(now, attempt.id, ticket, attempt.start, out);
         }
         self.has_tried_one = true;
         self.attempts.push(attempt);

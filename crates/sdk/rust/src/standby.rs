@@ -8,6 +8,7 @@
 //! home. A client that is elsewhere puts its standby there once it can, and then moves back.
 
 use crate::output::{ConnId, Effect, Output};
+use crate::route::browser::share_an_address;
 use ironfield_protocol::client::{ClientMessage, VERSION_3, path_allowance};
 use ironfield_protocol::{EdgeAddress, NodeId, Time};
 use std::ops::Range;
@@ -77,6 +78,7 @@ pub(crate) struct Standby {
     ready: Option<Connection>,
     /// It replaces `ready` if it is accepted.
     attempt: Option<Connection>,
+    last_opened: Option<ConnId>,
     next_dial: Time,
     doublings: u32,
     /// This client's draw from `LEAVE_ALONE_MS`. It is drawn once, so failed edges take turns.
@@ -98,6 +100,7 @@ impl Standby {
             is_player,
             ready: None,
             attempt: None,
+            last_opened: None,
             next_dial: Time::NEVER,
             doublings: 0,
             leave_alone_for: Duration::from_millis(rng.u64(LEAVE_ALONE_MS)),
@@ -232,6 +235,26 @@ impl Standby {
     fn leave_alone(&mut self, now: Time, node: NodeId) {
         if let Some(edge) = self.edges.iter_mut().find(|edge| edge.address.node == node) {
             edge.not_before = now + self.leave_alone_for;
+        }
+    }
+
+    /// Notes that a browser has opened a connection. Its round trip is timed from here.
+    pub fn opened(&mut self, now: Time, id: ConnId) {
+        if let Some(attempt) = self.attempt.as_mut().filter(|attempt| attempt.id == id) {
+            (attempt.pinged_at, self.last_opened) = (now, Some(id));
+        }
+    }
+
+    /// Gives up an attempt that would keep a browser from opening a connection to `wanted`.
+    pub fn make_way_for(&mut self, now: Time, wanted: &EdgeAddress, out: &mut Output) {
+        let is_in_the_way = |attempt: &mut Connection| {
+            let edge = self.edges.iter().find(|edge| edge.address.node == attempt.node);
+            self.last_opened != Some(attempt.id)
+                && edge.is_some_and(|edge| share_an_address(&edge.address, wanted))
+        };
+        if let Some(attempt) = self.attempt.take_if(is_in_the_way) {
+            out.effects.push_back(Effect::Close { conn: attempt.id });
+            self.next_dial = now + self.some_ms(DIAL_AFTER_MS);
         }
     }
 

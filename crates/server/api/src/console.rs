@@ -24,5 +24,6 @@ pub fn routes() -> Router {
         .route("/console", to_console)
         .route("/console/", file!("index.html", "text/html"))
         .route("/console/console.js", file!("console.js", "text/javascript"))
+        .route("/console/core.js", file!("core.js", "text/javascript"))
         .route("/console/console.css", file!("console.css", "text/css"))
 }

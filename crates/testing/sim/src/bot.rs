@@ -110,6 +110,7 @@ fn join(pass: &Pass, world: &mut World) -> Session {
         build: None,
         seed,
         jitter_buffer,
+        browser: false,
         from_seed,
         standby: world.scenario.standbys,
         resync: true,

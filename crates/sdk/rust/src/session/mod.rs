@@ -31,8 +31,8 @@ use crate::standby::Standby;
 use crate::upload::Uploads;
 use crate::{Failure, Notice, Stats, WrongPass};
 use ironfield_protocol::client::{ClientMessage, Start};
+use ironfield_protocol::{EdgeAddress, Pass, build};
 use ironfield_protocol::{Link, MatchId, MatchSpec, NodeId, Seat, Time, TurnNumber};
-use ironfield_protocol::{Pass, build};
 use std::time::Duration;
 
 /// An idle player sends a ping this often. An edge disconnects a player after three times as long.
@@ -66,12 +66,23 @@ pub struct Config {
     /// The name of this build of the game. A match that names another build is refused with
     /// [`Failure::OtherBuild`], and so is any match that names one if this is `None`.
     pub build: Option<&'static str>,
+    /// Whether the owner's connections are a browser's WebSockets. The session then dials only edges
+    /// that have one, allows for how a browser opens them, and needs [`Session::connected`] for each.
+    // A fact about the platform, with no gain to measure. The npm package turns it on
+    // (journal/one-client.md).
+    pub browser: bool,
     /// Whether to keep a record for [`Session::next_trace`].
     // It lets the load tester and the simulator check what a client saw. Off by default, since the
     // record grows until it is read; its cost was not measured. Turn it on only in such a tool.
     // journal/sdk-packages.md says why games lack the feature.
     #[cfg(feature = "test-hooks")]
     pub trace: bool,
+}
+
+impl Config {
+    fn keep_reachable(&self, edges: &mut Vec<EdgeAddress>) {
+        edges.retain(|edge| !self.browser || edge.websocket.is_some());
+    }
 }
 
 impl Default for Config {
@@ -83,6 +94,7 @@ impl Default for Config {
             standby: true,
             resync: true,
             build: None,
+            browser: false,
             #[cfg(feature = "test-hooks")]
             trace: false,
         }
@@ -166,7 +178,8 @@ pub struct Session {
 
 impl Session {
     /// Starts joining a match. The first effect dials an edge.
-    pub fn new(now: Time, pass: Pass, config: Config) -> Session {
+    pub fn new(now: Time, mut pass: Pass, config: Config) -> Session {
+        config.keep_reachable(&mut pass.edges);
         let start = if config.from_seed {
             Start::Turn(0)
         } else {
@@ -199,7 +212,11 @@ impl Session {
             cut_off_at: None,
             standby: Standby::new(&pass.edges, pass.seat.is_some(), seed),
             hedge: Hedge::default(),
-            route: Route::new(now, pass.edges, pass.seat.is_none(), seed),
+            route: match config.browser {
+                // A spectator is in no more of a hurry than a player, since a slow path looks like a dead edge.
+                true => Route::new(now, pass.edges, false, seed).in_a_browser(),
+                false => Route::new(now, pass.edges, pass.seat.is_none(), seed),
+            },
             outbox: Outbox::new(),
             playback: Playback::default(),
             jitter: Jitter::default(),
@@ -235,10 +252,15 @@ impl Session {
         self.out.notices.pop_front()
     }
 
-    /// Reports that a connection has been established. This is optional, and gives the attempt a
-    /// longer timeout.
+    /// Reports that a connection has been established. Outside a [`browser`](Config::browser) this is
+    /// optional, and gives the attempt a longer timeout.
     pub fn connected(&mut self, now: Time, conn: ConnId) {
-        self.route.connected(now, conn);
+        if !self.config.browser {
+            return self.route.connected(now, conn);
+        }
+        let start = self.prepare_hello();
+        self.route.opened(now, conn, &self.ticket, start, &mut self.out);
+        self.standby.opened(now, conn);
     }
 
     /// Reports that the edge itself has answered a handshake. This is optional. It stops the
@@ -280,7 +302,7 @@ impl Session {
     }
 
     /// Takes the last connection that was refused, went silent or broke the protocol, and the reason.
-    pub(crate) fn take_setback(&mut self) -> Option<(ConnId, String)> {
+    pub fn take_setback(&mut self) -> Option<(ConnId, String)> {
         self.out.setback.take()
     }
 
@@ -342,21 +364,30 @@ impl Session {
             return self.fail(Failure::NoEdges);
         }
         if self.wants_bytes() {
-            let start = match self.position {
-                Position::Undecided { start, .. } => start,
-                Position::Flowing { next, .. } => Start::Turn(next),
-            };
-            self.route.link = match self.position {
-                Position::Flowing { next: 1.., link } => self.seat.and(Some(link)),
-                _ => None,
-            };
-            self.route.loaded = self.playback.snapshot_turn();
+            let start = self.prepare_hello();
             // The standby must have its turn between one attempt and the next.
             self.route.expire_attempts(now, &mut self.out);
             self.tick_standby(now);
             self.route.tick(now, &self.ticket, start, &mut self.out);
+            for (_, edge) in self.route.opening().filter(|_| self.config.browser) {
+                self.standby.make_way_for(now, edge, &mut self.out);
+            }
         }
         self.flush(now);
+    }
+
+    /// Tells the route what to name beside a `Hello`, and returns where that should ask to start.
+    fn prepare_hello(&mut self) -> Start {
+        let start = match self.position {
+            Position::Undecided { start, .. } => start,
+            Position::Flowing { next, .. } => Start::Turn(next),
+        };
+        self.route.link = match self.position {
+            Position::Flowing { next: 1.., link } => self.seat.and(Some(link)),
+            _ => None,
+        };
+        self.route.loaded = self.playback.snapshot_turn();
+        start
     }
 
     /// The time at which [`tick`](Self::tick) should next be called.
@@ -418,11 +449,12 @@ impl Session {
     /// again, and takes its seat back if another game had taken it. A pass of a later assignment
     /// takes back the inputs that are in no turn, and any outcome, `finish`, `leave` or vote to pause.
     pub fn renew(&mut self, now: Time, pass: Pass) -> Result<(), WrongPass> {
-        let pass = Pass { ticket: build::shown_by(self.config.build, pass.ticket), ..pass };
+        let mut pass = Pass { ticket: build::shown_by(self.config.build, pass.ticket), ..pass };
         if (pass.match_id, pass.seat) != self.pass_for || pass.caches.is_empty() == self.is_viewer()
         {
             return Err(WrongPass);
         }
+        self.config.keep_reachable(&mut pass.edges);
         if self.occupancy.is_some() && pass.occupancy > self.occupancy {
             self.end_occupancy();
         }
@@ -465,6 +497,18 @@ impl Session {
     pub fn reconnect(&mut self, now: Time) {
         self.close_all();
         self.tick(now);
+    }
+
+    /// Disconnects at once and for good, and makes no more requests. The seat is kept, so a new session
+    /// with the same pass can rejoin.
+    pub fn close(&mut self) {
+        self.state = SessionState::Ended;
+        self.close_all();
+    }
+
+    /// Whether the session still uses the network. If not, it needs no [`tick`](Self::tick).
+    pub fn is_receiving(&self) -> bool {
+        self.state == SessionState::Receiving
     }
 
     /// The match's settings, or `None` until the match has been joined.

@@ -28,6 +28,9 @@ const REJECTIONS_MAX: u8 = 3;
 impl Session {
     /// Returns the next thing that the game must do. Once a frame, call it until it returns `None`.
     pub fn next_request(&mut self, now: Time) -> Option<Request> {
+        if self.state == SessionState::Ended {
+            return None;
+        }
         self.keep_in_sync(now);
         if self.has_just_caught_up() {
             (self.caught_up, self.outbox.intents.ready) = (true, true);
@@ -54,6 +57,9 @@ impl Session {
 
     /// When `next_request` should next be called, unless bytes arrive first.
     pub fn next_request_at(&self) -> Time {
+        if self.state == SessionState::Ended {
+            return Time::NEVER;
+        }
         let at_once = self.has_news_of_sync() || self.has_just_caught_up() || self.is_played_out();
         if at_once { Time::ZERO } else { self.playback.next_at() }
     }
@@ -193,6 +199,16 @@ impl Session {
         }
         self.flush(now);
         Ok(seq)
+    }
+
+    /// Whether this is a player in a match that still takes inputs. It stays true during a failover.
+    pub fn can_send(&self) -> bool {
+        self.seat.is_some() && self.has_joined && !self.has_no_say() && !self.outbox.intents.leave
+    }
+
+    /// Whether the next request is to play the turn that holds `Ending`.
+    pub fn is_ending_next(&self) -> bool {
+        self.playback.is_ending_next()
     }
 
     pub(super) fn has_no_say(&self) -> bool {

@@ -155,7 +155,8 @@ impl Session {
             ServerMessage::Pong { token: PROBE_TOKEN } => self.route.probe_answered(now, conn),
             ServerMessage::Alive if welcomed => self.decline_if_slow(now),
             ServerMessage::Alive | ServerMessage::Pong { .. } => {}
-            ServerMessage::Move { edges } => {
+            ServerMessage::Move { mut edges } => {
+                self.config.keep_reachable(&mut edges);
                 self.standby.learn(&edges);
                 self.route.moved(now, conn, edges, &mut self.out);
             }
@@ -172,7 +173,9 @@ impl Session {
             ServerMessage::Bye { detail, .. } if welcomed && detail.starts_with(TURNS_LOST) => {
                 self.fail(Failure::TurnsLost);
             }
-            ServerMessage::Bye { why, detail } if detail.starts_with(SUPERSEDED) => {
+            ServerMessage::Bye { why, detail }
+                if detail.split(':').next() == SUPERSEDED.split(':').next() =>
+            {
                 self.fail(Failure::Closed(why));
             }
             ServerMessage::Bye { why, detail } => {

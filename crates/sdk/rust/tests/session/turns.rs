@@ -1,8 +1,8 @@
 use crate::rig::{Rig, SEAT};
 use ironfield_client::{Failure, Notice};
-use ironfield_protocol::client::{Action, ServerMessage};
-use ironfield_protocol::frame;
-use ironfield_protocol::turn::{EndReason, Event};
+use ironfield_protocol::client::{Action, ServerMessage, Start};
+use ironfield_protocol::turn::{EndReason, Event, Input, TurnWriter};
+use ironfield_protocol::{Link, frame};
 
 #[test]
 fn a_match_with_no_turns_yet_is_begun_and_told_ready() {
@@ -165,4 +165,31 @@ fn a_slow_game_replaces_an_edge_that_has_gone_silent() {
         rig.wait(1000);
         assert!(rig.conns.len() > 1, "it has stayed with a dead edge");
     }
+}
+
+#[test]
+fn a_game_that_stops_playing_holds_a_bounded_number_of_turns_and_misses_none() {
+    let config = ironfield_client::Config { from_seed: true, ..Default::default() };
+    let mut rig = Rig::configured(None, config);
+    // Traces would keep a second copy of each turn.
+    rig.session = ironfield_client::Session::new(rig.now, crate::rig::pass(None), config);
+    rig.conns.clear();
+    rig.settle();
+    rig.welcome(0);
+    rig.playing = false;
+    let (mut link, mut count, payload) = (Link::genesis(&rig.spec), 0, vec![0; 256 << 10]);
+    while rig.conns[0].open {
+        assert!(count < 2600, "it holds over 650 MiB");
+        let (mut turn, mut bytes) = (Vec::new(), Vec::new());
+        let mut writer = TurnWriter::new(&mut turn, count);
+        writer.input(Input { seat: SEAT, seq: count, payload: &payload });
+        (link, count) = (writer.finish(link), count + 1);
+        frame::put(&mut bytes, &ServerMessage::Turn(&turn));
+        rig.feed(0, &bytes);
+    }
+    rig.wait(2000);
+    assert_eq!(rig.conns.len(), 1);
+    while rig.session.next_request(rig.now).is_some() {}
+    rig.wait(20);
+    assert_eq!((rig.session.played_turns(), rig.conns[1].start()), (count, Start::Turn(count)));
 }

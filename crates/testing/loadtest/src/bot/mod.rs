@@ -68,6 +68,7 @@ impl Bot {
         let BotSpec { match_plan, pass, visit, incarnation, .. } = bot_spec;
         let config = Config {
             build: None,
+            browser: false,
             seed: match_plan.spec.seed,
             // Latency is measured until the bot holds a turn, not until a game would display it.
             jitter_buffer: false,

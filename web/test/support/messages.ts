@@ -1,12 +1,9 @@
-// The messages between a client and an edge, one to a frame. docs/protocol.md specifies them.
+// What a client sends, written from docs/protocol.md and not from the SDK, for tests to compare with.
 
-import { Reader, Writer } from "./postcard.js";
-import { readSpec, type MatchSpec } from "./spec.js";
+import { Writer } from "./postcard.js";
 
-/** The version of the protocol to name along with a ticket. It is the oldest that will do. */
-export function versionFor(ticket: string): number {
-  return ticket.startsWith("2.") ? 2 : 1;
-}
+/** How many inputs a seat may have sent and not yet seen in a turn. */
+export const WINDOW_INPUTS = 256;
 
 /** The token of a `ping` that follows a `hello` of version 1, to say that the client speaks 2 as well. */
 export const SPEAKS_VERSION_2 = 0xf1e1d002;
@@ -23,13 +20,6 @@ export interface SnapshotClaim {
   /** The BLAKE3 of the state, before compression. */
   digest: Uint8Array;
   len: number;
-}
-
-export interface SnapshotHeader {
-  claim: SnapshotClaim;
-  /** The hash chain's value at `claim.turn`, from which the client verifies later turns. */
-  link: bigint;
-  packedLen: number;
 }
 
 export type Action =
@@ -69,77 +59,11 @@ export type ClientMessage =
   | Aside
   | Action;
 
-export interface Welcome {
-  spec: MatchSpec;
-  /** The client's seat, or `null` for a spectator. */
-  seat: number | null;
-  /** The number of turns that this client may have now. */
-  head: number;
-  firstSeq: number;
-  /** The longest time for which a working edge sends nothing. */
-  silenceMs: number;
-}
-
-/** The addresses of one edge, which is a server that accepts clients. */
-export interface EdgeAddress {
-  /** The edge's node id. */
-  node: number;
-  /** The `host:port` for plain TCP, which this SDK does not use. */
-  tcp?: string | null;
-  /** The `host:port` for TLS, which this SDK does not use. */
-  tls?: string | null;
-  /** The URL for WebSocket. This SDK skips an edge that has none. */
-  websocket?: string | null;
-  /** The `host:port` for UDP, which this SDK does not use. */
-  udp?: string | null;
-}
-
-export interface SeatPing {
-  /** It is 0 if the seat has no connection. */
-  roundTripMs: number;
-  lagTurns: number;
-}
-
-export type ServerMessage =
-  | { kind: "turn" | "chunk"; bytes: Uint8Array }
-  | { kind: "welcome"; welcome: Welcome }
-  | { kind: "snapshot"; header: SnapshotHeader }
-  | { kind: "refused"; seq: number; why: Refusal }
-  | { kind: "upload_wanted" | "withdrawn" | "departure" | "parts_wanted"; turn: number }
-  | { kind: "receipt"; reports: number }
-  | { kind: "advice"; isCongested: boolean; down: number[] }
-  | { kind: "alive" | "leave_refused" }
-  | { kind: "signal"; from: number; payload: Uint8Array }
-  | { kind: "pings"; seats: SeatPing[] }
-  | { kind: "pong"; token: number }
-  | { kind: "move"; edges: EdgeAddress[] }
-  | { kind: "bye"; why: CloseReason; detail: string };
-
-// In each of these lists, an entry's index is its tag on the wire.
+// An entry's index is its tag on the wire.
 const ACTIONS = [
   ...["input", "report", "vouch", "upload", "cannot_upload"],
   ...["ready", "want_pause", "finish", "leave"],
 ] as const;
-const SERVER_MESSAGES = [
-  ...["turn", "welcome", "snapshot", "chunk", "refused"],
-  ...["upload_wanted", "alive", "pong", "move", "bye", "withdrawn", "receipt", "departure"],
-  ...["advice", "leave_refused", "signal", "parts_wanted", "pings"],
-] as const;
-const REFUSALS = ["too_large", "window_full", "out_of_order"] as const;
-const CLOSE_REASONS = [
-  ...["ended", "unreachable", "overloaded", "timed_out", "displaced"],
-  ...["malformed", "bad_version", "bad_ticket", "expired_ticket", "no_such_match"],
-] as const;
-
-/** Why an edge refused one copy of an input. */
-export type Refusal = (typeof REFUSALS)[number];
-/** Why an edge closed a connection. */
-export type CloseReason = (typeof CLOSE_REASONS)[number];
-
-/** Whether connecting again, here or elsewhere, can help. */
-export function isTemporary(why: CloseReason): boolean {
-  return why === "unreachable" || why === "overloaded" || why === "timed_out";
-}
 
 /** Encodes `message` as one frame. */
 export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
@@ -227,70 +151,4 @@ function writeAction(to: Writer, action: Action): Writer {
     case "leave":
       return to;
   }
-}
-
-/** Reads the body of one frame. */
-export function decode(body: Uint8Array): ServerMessage {
-  const from = new Reader(body);
-  return from.finish(readMessage(from));
-}
-
-function readMessage(from: Reader): ServerMessage {
-  const kind = from.oneOf(SERVER_MESSAGES);
-  switch (kind) {
-    case "turn":
-    case "chunk":
-      return { kind, bytes: from.bytes() };
-    case "welcome":
-      return { kind, welcome: readWelcome(from) };
-    case "snapshot":
-      return { kind, header: readSnapshotHeader(from) };
-    case "refused":
-      return { kind, seq: from.u32(), why: from.oneOf(REFUSALS) };
-    case "upload_wanted":
-    case "withdrawn":
-    case "departure":
-    case "parts_wanted":
-      return { kind, turn: from.u32() };
-    case "receipt":
-      return { kind, reports: Number(from.u64()) };
-    case "advice":
-      return { kind, isCongested: from.bool(), down: from.list(() => from.u32()) };
-    case "alive":
-    case "leave_refused":
-      return { kind };
-    case "signal":
-      return { kind, from: from.u8(), payload: from.bytes() };
-    case "pings":
-      return { kind, seats: from.list(() => ({ roundTripMs: from.u32(), lagTurns: from.u32() })) };
-    case "pong":
-      return { kind, token: from.u32() };
-    case "move":
-      return { kind, edges: from.list(() => readEdge(from)) };
-    case "bye":
-      return { kind, why: from.oneOf(CLOSE_REASONS), detail: from.string() };
-  }
-}
-
-function readWelcome(from: Reader): Welcome {
-  return {
-    spec: readSpec(from),
-    seat: from.option(() => from.u8()),
-    head: from.u32(),
-    firstSeq: from.u32(),
-    silenceMs: from.u32(),
-  };
-}
-
-export function readSnapshotHeader(from: Reader): SnapshotHeader {
-  return { claim: readClaim(from), link: from.hash(), packedLen: from.u32() };
-}
-
-function readClaim(from: Reader): SnapshotClaim {
-  return { turn: from.u32(), hash: from.hash(), digest: from.fixed(32), len: from.u32() };
-}
-
-function readEdge(from: Reader): EdgeAddress {
-  const address = () => from.option(() => from.string());
-  return { node: from.u32(), tcp: address(), tls: address(), websocket: address(), udp: address() };
 }

@@ -4,7 +4,7 @@
 import { blake3 } from "@noble/hashes/blake3.js";
 import lz4 from "lz4js";
 import type { SnapshotClaim } from "./messages.js";
-import { equalBytes, Writer } from "./postcard.js";
+import { Writer } from "./postcard.js";
 
 /** The size of the hash table that `compressBlock` expects. */
 const LZ4_TABLE_SLOTS = 1 << 16;
@@ -17,11 +17,6 @@ const HIDDEN_BYTES = 3;
 
 export function claimOf(turn: number, hash: bigint, state: Uint8Array): SnapshotClaim {
   return { turn, hash, digest: blake3(state), len: state.length };
-}
-
-/** The largest size that `len` bytes can have once compressed, with any LZ4 library. */
-export function packedLenMax(len: number): number {
-  return Math.ceil(len * 1.1) + 32;
 }
 
 export function pack(state: Uint8Array): Uint8Array {
@@ -51,15 +46,6 @@ function lastLiterals(block: Uint8Array): { at: number; count: number } {
     next += 2;
     length(token & 15);
   }
-}
-
-/** Decompresses `packed`. Returns `null` if the result is not the state that `claim` describes. */
-export function unpack(claim: SnapshotClaim, packed: Uint8Array): Uint8Array | null {
-  // A write past the end of a typed array is dropped, so a decompression bomb cannot use more
-  // memory than this.
-  const state = new Uint8Array(claim.len);
-  if (lz4.decompressBlock(packed, state, 0, packed.length, 0) !== claim.len) return null;
-  return equalBytes(blake3(state), claim.digest) ? state : null;
 }
 
 function literals(state: Uint8Array): Uint8Array {

@@ -171,10 +171,6 @@ function checkInteger(value: number, end: number): void {
   }
 }
 
-export function checkU64(value: bigint): void {
+function checkU64(value: bigint): void {
   if (BigInt.asUintN(64, value) !== value) throw new RangeError(`${value} is not a 64-bit number`);
-}
-
-export function equalBytes(a: Uint8Array, b: Uint8Array): boolean {
-  return a.length === b.length && a.every((byte, at) => byte === b[at]);
 }

@@ -1,0 +1,3 @@
+//! The module that the feature `referee` makes.
+
+use ironfield_client_wasm as _;
