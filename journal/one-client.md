@@ -25,7 +25,8 @@ Each figure is the WebAssembly alone, after `gzip -9`. The port was 34.5 kB, wit
 We had guessed that `wasm-opt` would gain a tenth. It makes the file 6% shorter and the gzipped file no shorter, so the build does without it.
 `xz` would fit everything, but needs a decoder in JavaScript that runs before every first frame. That would meet the number and help no player.
 
-So there are two modules. One has all that a page uses: the session, the viewer and `readReplay`. With its JavaScript that came to 106 kB, and a test
+So there are two modules. One has all that a page uses: the session, the viewer and `readReplay`. With its JavaScript that came to 106 kB, and to 114 with lean turns
+and prediction. Deflating with Zopfli took 6 kB off that. A test
 holds it to 120. The other has `adjudicate` and `checkDeterminism`, which run in a backend or a test, and a bundler drops it unless one is imported.
 **A bundle with both is about 175 kB, which is over the aim.** Before gzip, B-trees take 24 kB of it and reading JavaScript's objects about as much.
 

@@ -8,7 +8,7 @@ import { execFileSync } from "node:child_process";
 import { cpSync, mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
-import { deflateRawSync } from "node:zlib";
+import { deflateAsync } from "@gfx/zopfli";
 
 const ROOT = fileURLToPath(new URL("../..", import.meta.url));
 const TARGET = join(ROOT, "target/wasm");
@@ -48,7 +48,8 @@ for (const name of ["client", "referee"]) {
   run("wasm-bindgen", [...BINDGEN, `--out-name=${name}`, linked]);
   const read = (suffix: string): Buffer => readFileSync(join(TARGET, name + suffix));
   // A server's gzip undoes what Base64 adds only if the bytes are compressed already.
-  const packed = deflateRawSync(read("_bg.wasm"), { level: 9 }).toString("base64");
+  const deflated = await deflateAsync(read("_bg.wasm"), { numiterations: 1 });
+  const packed = Buffer.from(deflated).toString("base64");
   const declarations = read(".d.ts").toString();
   const types = declarations.split(/^(?:\/\*\*\n(?: \*.*\n)+)?export (?:class|function)/m)[0]!;
   writeFileSync(join(OUT, `${name}.js`), `${read(".js")}\nexport const packed = "${packed}";\n`);

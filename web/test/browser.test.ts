@@ -30,6 +30,7 @@ test("a browser plays beside Rust bots, outlives the leader, and ends on their h
   await follow(page, "Play");
   await playOn(page, 5);
   const id = await matchOn(page);
+  await until("it predicts", async () => (await fact(page, "Turns predicted")) !== "0");
   await march(page, 5);
 
   const { leader } = await api.match(id);

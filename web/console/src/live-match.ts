@@ -1,7 +1,7 @@
 // Plays or watches a match through the SDK, and keeps the state that the live page shows.
 
-import { buildOf, Client, formatHash, periodMs, Runner, SendError } from "ironfield";
-import type { Notice, Pass, Turn } from "ironfield";
+import { buildOf, Client, formatHash, periodMs, PredictingRunner, SendError } from "ironfield";
+import type { GuessedTurn, Notice, Pass, Turn } from "ironfield";
 import { referenceGame } from "../../game/game.js";
 import type { Point } from "../../game/map.js";
 import { encodeOrder, type Order } from "../../game/order.js";
@@ -29,11 +29,13 @@ export class LiveMatch {
    * Simulates the demo game. It is `null` for a match of any other game, whose turns are only
    * listed.
    */
-  private readonly runner: Runner<World> | null = null;
+  private readonly runner: PredictingRunner<World> | null = null;
   private reportedHash: string | null = null;
   private readonly sentAt = new Map<number, number>();
   private before: Point[] = [];
   private steppedAt = 0;
+  /** The latest turn that either world has played. Units glide from where they were before it. */
+  private newest = -1;
 
   constructor(
     readonly pass: Pass,
@@ -44,8 +46,14 @@ export class LiveMatch {
     this.isReferenceGame &&= build === undefined;
     // A snapshot of another game could not be loaded, so such a match is read from its start.
     this.client = new Client(pass, { fromSeed: !this.isReferenceGame, build });
-    const game = { ...referenceGame, step: (world: World, turn: Turn) => this.step(world, turn) };
-    if (this.isReferenceGame) this.runner = new Runner(this.client, game);
+    const play = (world: World, turn: Turn | GuessedTurn): void => this.step(world, turn);
+    const game = { ...referenceGame, step: play, guess: play };
+    if (this.isReferenceGame) this.runner = new PredictingRunner(this.client, game);
+  }
+
+  /** The world that has played only saved turns. The scene has the one that is shown. */
+  get savedWorld(): World | null {
+    return this.runner?.world ?? null;
   }
 
   /** This page's own final hash or, if it has no world, the one that the players reported. */
@@ -61,7 +69,7 @@ export class LiveMatch {
   }
 
   scene(): Scene | null {
-    const [world, { spec }] = [this.runner?.world, this.client];
+    const [world, { spec }] = [this.runner?.shown ?? this.savedWorld, this.client];
     if (!world || !spec) return null;
     const progress = Math.min((performance.now() - this.steppedAt) / periodMs(spec), 1);
     return { world, before: this.before, progress };
@@ -84,11 +92,11 @@ export class LiveMatch {
     }
   }
 
-  private step(world: World, turn: Turn): void {
-    this.before = world.units.map((unit) => unit.at);
-    this.steppedAt = performance.now();
+  private step(world: World, turn: Turn | GuessedTurn): void {
+    if (turn.number >= this.newest) this.before = world.units.map((unit) => unit.at);
+    if (turn.number > this.newest) [this.newest, this.steppedAt] = [turn.number, performance.now()];
     step(world, turn);
-    this.keep(linesOf(turn));
+    if (!("guessed" in turn)) this.keep(linesOf(turn));
   }
 
   private notice(notice: Notice): void {

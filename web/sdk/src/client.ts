@@ -1,7 +1,7 @@
 // What a game calls. Every rule is in the Rust SDK's `Session`, which runs here as WebAssembly.
 
 import type { MatchSpec, Pass, Request, SeatStats, Settings } from "../core/client-types.js";
-import type { Signal, Stats } from "../core/client-types.js";
+import type { Guess, PredictionStats, Signal, Stats } from "../core/client-types.js";
 import { initSync, packed, Session } from "../core/client.js";
 import { misfit } from "./build.js";
 import { checkU64, load, refusing } from "./load.js";
@@ -56,6 +56,21 @@ export class Client {
    */
   nextRequest(): Request | null {
     return this.network.call((now) => this.session.nextRequest(now)) ?? null;
+  }
+
+  /**
+   * Returns the next thing that a predicting game must do to its shown world, or `null`. The first call
+   * turns prediction on. A `PredictingRunner` does this for you.
+   *
+   * Once a frame, after the requests and that frame's inputs, call this until it returns `null`.
+   */
+  nextGuess(): Guess | null {
+    return this.session.nextGuess(performance.now()) ?? null;
+  }
+
+  /** Returns the current measurements of prediction. */
+  predictionStats(): PredictionStats {
+    return this.session.predictionStats();
   }
 
   /** Returns the oldest unread notice. If thousands go unread, the oldest are dropped. */

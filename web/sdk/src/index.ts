@@ -4,11 +4,13 @@ export type { CloseReason, EdgeAddress, MatchSpec, Pass, Refusal } from "../core
 export type { Input, MatchEvent, Request, SeatHash, Turn } from "../core/client-types.js";
 export type { MatchResult, Occupant, Remarks, Replay, SeatResult } from "../core/client-types.js";
 export type { SeatStats, Signal, Stats } from "../core/client-types.js";
+export type { Guess, GuessedTurn, PredictionStats } from "../core/client-types.js";
 export type { FormerOccupant, Ruling } from "../core/referee-types.js";
 export { buildOf } from "./build.js";
 export { Client, type Options, type Parts } from "./client.js";
 export { whileHidden } from "./hidden.js";
 export { Failure, Malformed, SendError, SignalError, type Notice } from "./notice.js";
+export { PredictingRunner, type PredictedGame } from "./prediction.js";
 export { adjudicate, adjudicateRegardless, AdjudicationError } from "./referee.js";
 export { checkDeterminism } from "./referee.js";
 export { readReplay } from "./replay.js";

@@ -1,10 +1,11 @@
 // Ways to look into a turn.
 
-import type { Input, MatchEvent, Turn } from "../core/client-types.js";
+import type { GuessedTurn, Input, MatchEvent, Turn } from "../core/client-types.js";
 
 /** Returns a turn's inputs, without its events. */
-export function inputsOf(turn: Turn): Input[] {
-  return turn.items.filter((item) => item.kind === "input");
+export function inputsOf(turn: Turn | GuessedTurn): Input[] {
+  const items: Turn["items"] = turn.items;
+  return items.filter((item) => item.kind === "input");
 }
 
 /** Whether `turn` holds an event of this kind. */

@@ -3,7 +3,7 @@ import WebSocket from "ws";
 import { referenceGame } from "../../game/game.js";
 import type { World } from "../../game/world.js";
 import { Client, formatHash, hasEvent, Runner } from "../../sdk/src/index.js";
-import type { Dial, Notice, Pass, Turn } from "../../sdk/src/index.js";
+import type { Dial, Game, Notice, Pass, Turn } from "../../sdk/src/index.js";
 import type { Api } from "./server.js";
 
 /** A client that plays the reference game, and keeps what happened to it. Its game loop stops while `hangs` is set. */
@@ -12,7 +12,7 @@ export function join(
   api: Api,
   pass: Pass,
   dial: Dial = (url) => new WebSocket(url, { ca: api.ca }),
-  game = referenceGame,
+  game: Game<World> = referenceGame,
 ) {
   const client = new Client(pass, { build: game.build, dial });
   const seen = {

@@ -1,5 +1,6 @@
 //! A session's methods. Every `now` is in milliseconds, as `performance.now()` gives them.
 
+use crate::guess::{Guess, PredictionStats};
 use crate::notice::{News, SeatStats, SendReason, Signal, SignalReason, Stats};
 use crate::settings::{GivenPass, Settings, Spec};
 use crate::turn::Request;
@@ -125,6 +126,16 @@ impl Session {
     #[wasm_bindgen(js_name = nextRequest)]
     pub fn next_request(&mut self, now: f64) -> Option<Ts<Request>> {
         Some(to_js(self.0.next_request(at(now))?.into()))
+    }
+
+    #[wasm_bindgen(js_name = nextGuess)]
+    pub fn next_guess(&mut self, now: f64) -> Option<Ts<Guess>> {
+        Some(to_js(self.0.next_guess(at(now))?.into()))
+    }
+
+    #[wasm_bindgen(js_name = predictionStats)]
+    pub fn prediction_stats(&self) -> Ts<PredictionStats> {
+        to_js(self.0.prediction_stats().into())
     }
 
     #[wasm_bindgen(js_name = nextNotice)]

@@ -170,7 +170,7 @@ function Commands({ live, player }: { live: LiveMatch; player: Player }) {
 }
 
 function Connection({ live }: { live: LiveMatch }) {
-  const [{ client, finalHash }, world] = [live, live.scene()?.world];
+  const { client, finalHash, savedWorld: world } = live;
   const hash = finalHash ?? (world && formatHash(hashWorld(world)));
   const facts = {
     Turn: count(client.playedTurns),
@@ -178,6 +178,7 @@ function Connection({ live }: { live: LiveMatch }) {
     Edge: client.edge === null ? "–" : `Node ${client.edge}`,
     ...(live.pass.seat !== null && {
       "Commands saved": count(live.commandsSaved),
+      "Turns predicted": count(client.predictionStats().turnsAhead),
       "Command to turn": live.commandMs === null ? "–" : `${count(live.commandMs)} ms`,
     }),
   };
