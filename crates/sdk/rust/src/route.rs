@@ -7,7 +7,7 @@
 //!
 //! The times here are for a round trip of up to 300 ms. A longer one adds its `allowance` to them.
 
-pub(crate) mod browser;
+mod browser;
 
 use crate::Notice;
 use crate::output::{ConnId, Effect, Output};
@@ -130,6 +130,18 @@ pub(crate) struct Conn {
     pub was_standby: bool,
 }
 
+/// What the rules in `browser` remember.
+#[derive(Default)]
+struct Browser {
+    /// The round trip of the last connection that was welcomed, or until then a guess.
+    path: Duration,
+    /// The latest attempt that was given longer to open, and when that runs out.
+    patient: Option<(ConnId, Time)>,
+    has_lost_patience: bool,
+    /// How many attempts have made way for another since one last opened.
+    made_way: u32,
+}
+
 pub(crate) struct Route {
     edges: Vec<Candidate>,
     next_edge: usize,
@@ -188,7 +200,7 @@ pub(crate) struct Route {
     backed_off: bool,
     jitter: Duration,
     rng: fastrand::Rng,
-    browser: Option<Box<browser::Browser>>,
+    browser: Option<Box<Browser>>,
 }
 
 impl Route {

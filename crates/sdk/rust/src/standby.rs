@@ -8,7 +8,6 @@
 //! home. A client that is elsewhere puts its standby there once it can, and then moves back.
 
 use crate::output::{ConnId, Effect, Output};
-use crate::route::browser::share_an_address;
 use ironfield_protocol::client::{ClientMessage, VERSION_3, path_allowance};
 use ironfield_protocol::{EdgeAddress, NodeId, Time};
 use std::ops::Range;
@@ -41,6 +40,15 @@ const SLOW_ANSWER: Duration = Duration::from_millis(150);
 
 /// The least time between two returns, in case home accepts standbys but cannot serve the match.
 const RETURN_HOME_AGAIN: Duration = Duration::from_secs(30);
+
+/// Whether a browser would open connections to these two edges one after the other.
+pub(crate) fn share_an_address(one: &EdgeAddress, other: &EdgeAddress) -> bool {
+    fn address(edge: &EdgeAddress) -> Option<&str> {
+        let url = edge.websocket.as_deref()?;
+        url.split_once("//").map_or(url, |it| it.1).split(['/', '?']).next()
+    }
+    address(one).zip(address(other)).is_some_and(|(one, other)| one.eq_ignore_ascii_case(other))
+}
 
 /// One standby connection, whether or not its edge has accepted it yet.
 pub(crate) struct Connection {

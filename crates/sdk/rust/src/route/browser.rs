@@ -6,6 +6,7 @@
 
 use super::{ANSWER_TIMEOUT, ATTEMPT_ROUND_TRIPS, Conn, OUTAGE, Route, STAGGER, ms};
 use crate::output::{ConnId, Output};
+use crate::standby::share_an_address;
 use ironfield_protocol::client::{Start, path_allowance};
 use ironfield_protocol::{EdgeAddress, Time};
 use std::time::Duration;
@@ -18,26 +19,6 @@ const OPENING_ROUND_TRIPS: u32 = 3;
 /// The time after which an attempt makes way for the next doubles with each that has. After this many it
 /// begins short again, since the edges may have been down and not far.
 const MAKE_WAY_DOUBLINGS: u32 = 6;
-
-#[derive(Default)]
-pub(super) struct Browser {
-    /// The round trip of the last connection that was welcomed, or until then a guess.
-    path: Duration,
-    /// The latest attempt that was given longer to open, and when that runs out.
-    patient: Option<(ConnId, Time)>,
-    has_lost_patience: bool,
-    /// How many attempts have made way for another since one last opened.
-    made_way: u32,
-}
-
-/// Whether a browser would open connections to these two edges one after the other.
-pub(crate) fn share_an_address(one: &EdgeAddress, other: &EdgeAddress) -> bool {
-    fn address(edge: &EdgeAddress) -> Option<&str> {
-        let url = edge.websocket.as_deref()?;
-        url.split_once("//").map_or(url, |it| it.1).split(['/', '?']).next()
-    }
-    address(one).zip(address(other)).is_some_and(|(one, other)| one.eq_ignore_ascii_case(other))
-}
 
 impl Route {
     pub fn in_a_browser(mut self) -> Route {
