@@ -100,6 +100,10 @@ class Pod:
         fields["status.hostIP"] = self.address
         for it in container.get("env", []):
             source = it.get("valueFrom")
+            if source and "resourceFieldRef" in source:
+                request = container.get("resources", {}).get("requests", {}).get("cpu", "0")
+                env[it["name"]] = request[:-1] if request.endswith("m") else str(1000 * int(request))
+                continue
             env[it["name"]] = fields[source["fieldRef"]["fieldPath"]] if source else localise(it.get("value", ""))
         return self.plane.spawn(self.name, [localise(word) for word in command], env)
 

@@ -75,6 +75,9 @@ spec:
             - --keys=/etc/ironfield/keys
             - --data=/var/lib/ironfield/data
             - --log-format=json
+            {{- if dig "resources" "requests" "cpu" "" $own }}
+            - --millicores=$(MILLICORES)
+            {{- end }}
             {{- if $isHost }}
             - --peer-address=$(HOST_IP):7001
             {{- end }}
@@ -103,6 +106,7 @@ spec:
             - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
             - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: HOST_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
+            - {name: MILLICORES, valueFrom: {resourceFieldRef: {containerName: ironfield, resource: requests.cpu, divisor: 1m}}}
             - {name: CLIENT_ADDRESS, value: {{ quote $values.clientAddress }}}
             - {name: IRONFIELD_URL, value: "https://$(HOST_IP):7000"}
             - {name: IRONFIELD_KEYS, value: /etc/ironfield/keys}

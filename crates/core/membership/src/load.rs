@@ -47,11 +47,17 @@ pub struct NodeLimits {
     /// Replicas of rooms. It is 0 on a gateway.
     pub rooms: u64,
     pub edge_threads: u64,
-    /// The cores that it may use, which it shares with the other nodes of its machine.
+    /// The whole cores that it may use. Only a node of format 3 goes by this, and not by `millicores`.
     pub cores: u64,
     /// Whether it sends UDP as whole frames, which costs less.
     #[serde(default, with = "OptionalSince::<2>")]
     pub has_raw_sender: bool,
+    /// The thousandths of a core that it may use.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub millicores: u64,
+    /// Whether those are set aside for it. Otherwise it shares them with the other nodes of its machine.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub has_own_cores: bool,
 }
 
 /// What a node spends on live matches. Processor time is in thousandths of a core.
@@ -65,6 +71,19 @@ pub struct Effort {
     pub link: u64,
     /// The players that it had at the time, who may be fewer than it has now.
     pub players: u64,
+    /// On all its other threads, such as those of the log and the API.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub other: u64,
+    /// The time that its edge threads were ready to run, and waited for a core.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub waiting: u64,
+}
+
+impl Effort {
+    /// The processor time on all threads.
+    pub fn total(self) -> u64 {
+        self.edge + self.host + self.other
+    }
 }
 
 /// What one group holds.

@@ -36,6 +36,7 @@ mod unsent;
 
 pub use audit::{AUDIT_TARGET, AuditWriter};
 pub use ironfield_core_control::health::problem::{Problem, ProblemName};
+pub use ironfield_server_cell::cores::CoreShare;
 pub use ironfield_server_cell::telemetry::recorder::Metrics;
 pub use ironfield_server_rpc::Error;
 pub use ironfield_server_rpc::client::{Client, ClientError, install_crypto};
@@ -60,6 +61,7 @@ pub struct Config {
     pub metrics: Metrics,
     /// Whether admission control is off.
     pub admits_all: bool,
+    pub cores: CoreShare,
     /// This is `None` on a gateway.
     pub host: Option<HostConfig>,
 }
@@ -75,14 +77,14 @@ pub struct HostConfig {
 
 /// Starts the API and its background tasks, which run for as long as the current Tokio runtime.
 pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
-    let Config { process, listener, metrics, admits_all, host } = config;
+    let Config { process, listener, metrics, admits_all, cores, host } = config;
     listener.set_nonblocking(true)?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
     let (replace_after, linger) =
         host.as_ref().map(|it| (it.replace_after, it.linger)).unwrap_or_default();
 
     let peers = Arc::new(Peers::new(process));
-    let cell = Arc::new(CellMonitor::new(peers.clone(), metrics, admits_all));
+    let cell = Arc::new(CellMonitor::new(peers.clone(), metrics, admits_all, cores));
     let matches = Arc::new(Matches::new(cell.clone(), linger));
     let admin = Arc::new(Admin { matches: matches.clone() });
     let node = Arc::new(Node {

@@ -2,6 +2,8 @@
 //! [`ironfield_core_control::admission`] makes the decisions.
 
 use crate::monitor::{CellMonitor, OwnBlock};
+use crate::telemetry::starvation::edges_waiting;
+use crate::telemetry::usage::processor_time;
 use futures_util::future::join_all;
 use ironfield_core_control::admission::blocks::{Grant, RENEW_EVERY, Renewal};
 use ironfield_core_control::admission::capacity::Capacity;
@@ -15,7 +17,6 @@ use ironfield_server_net::clock;
 use ironfield_server_rpc::{Error, Result, Rpc};
 use metrics::gauge;
 use serde::{Deserialize, Serialize};
-use std::sync::LazyLock;
 use std::time::Duration;
 
 /// How long a host waits for the coordinator before it decides alone. It is short, because
@@ -24,10 +25,6 @@ const COORDINATOR_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// How long a refusal waits for a cell to give back the room that its request had taken.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// The cores that this process may use, given its affinity and its container's quota.
-static CORES: LazyLock<u64> =
-    LazyLock::new(|| std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64));
 
 /// Asks a host to set room aside in its cell. It fails with `overloaded` if there is none.
 #[derive(Clone, Serialize, Deserialize)]
@@ -219,20 +216,28 @@ impl CellMonitor {
         let groups: Vec<_> = core.into_iter().flat_map(|core| core.group_sizes()).collect();
         let threads_short_of_packets =
             if edge.packet_limit > 0 { edge.congested_threads } else { 0 };
-        let reading = Reading {
-            at: clock::now(),
-            link: (1000 * threads_short_of_packets / self.edge.threads()) as u64,
-            players: edge.players as u64,
-            edge: Duration::from_micros(edge.processor_us.saturating_sub(edge.sheddable_us)),
-            host: core.map_or(Duration::ZERO, |core| core.processor_time()),
+        let (now, mut meter) = (clock::now(), self.effort.lock().unwrap());
+        let read = || {
+            let on_edges = Duration::from_micros(edge.processor_us);
+            let host = core.map_or(Duration::ZERO, |core| core.processor_time());
+            Reading {
+                at: now,
+                link: (1000 * threads_short_of_packets / self.edge.threads()) as u64,
+                players: edge.players as u64,
+                edge: on_edges.saturating_sub(Duration::from_micros(edge.sheddable_us)),
+                host,
+                other: processor_time().saturating_sub(on_edges + host),
+                waiting: edges_waiting(),
+            }
         };
-        let mut meter = self.effort.lock().unwrap();
-        let (groups, effort) = (meter.measure_groups(reading.at, &groups), meter.measure(reading));
+        let (groups, effort) = (meter.measure_groups(now, &groups), meter.measure(now, read));
         Load {
             effort,
             limits: NodeLimits {
                 edge_threads: if clients > 0 { self.edge.threads() as u64 } else { 0 },
-                cores: *CORES,
+                cores: self.cores.threads() as u64,
+                millicores: self.cores.millicores,
+                has_own_cores: self.cores.is_own,
                 clients: clients as u64,
                 socket_clients: socket_clients as u64,
                 rooms: self.host.as_ref().map_or(0, |host| host.rooms_max as u64),

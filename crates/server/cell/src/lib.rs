@@ -5,6 +5,7 @@
 pub mod admission;
 pub mod cell_records;
 pub mod cluster;
+pub mod cores;
 mod gateways;
 pub mod gossip;
 pub mod health;

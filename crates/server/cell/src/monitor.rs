@@ -1,5 +1,6 @@
 //! The state of the layer that knows a cell's capacity and health.
 
+use crate::cores::CoreShare;
 use crate::telemetry::recorder::Metrics;
 use ironfield_core_control::admission::blocks::Block;
 use ironfield_core_control::admission::effort::EffortMeter;
@@ -23,6 +24,7 @@ pub struct CellMonitor {
     pub(crate) metrics: Metrics,
     /// Whether admission control is off.
     pub(crate) admits_all: bool,
+    pub(crate) cores: CoreShare,
     pub(crate) effort: Mutex<EffortMeter>,
     pub(crate) ratchet: Mutex<Ratchet>,
     pub(crate) own_block: OwnBlock,
@@ -31,11 +33,17 @@ pub struct CellMonitor {
 ironfield_server_rpc::layer!(CellMonitor: peers: Peers);
 
 impl CellMonitor {
-    pub fn new(peers: Arc<Peers>, metrics: Metrics, admits_all: bool) -> CellMonitor {
+    pub fn new(
+        peers: Arc<Peers>,
+        metrics: Metrics,
+        admits_all: bool,
+        cores: CoreShare,
+    ) -> CellMonitor {
         CellMonitor {
             peers,
             metrics,
             admits_all,
+            cores,
             drains_asked: Default::default(),
             missed_cells: Default::default(),
             reservations: Default::default(),

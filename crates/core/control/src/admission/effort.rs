@@ -1,7 +1,8 @@
 //! Measures how much of its processor time a node spends on live matches.
 //!
 //! Work that an edge would shed under load, such as spectators and handshakes, is left out. So
-//! neither a crowd nor an attacker can make a cell refuse matches by keeping it busy.
+//! neither a crowd nor an attacker can make a cell refuse matches by keeping it busy. For the same reason the threads
+//! that carry no turns count only in proportion to those that do.
 
 use ironfield_core_host::GroupSize;
 use ironfield_core_membership::load::{Effort, GroupLoad};
@@ -16,12 +17,19 @@ const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 /// nothing.
 const SAMPLES_KEPT: usize = 5;
 
+/// The other threads count for at most this share of what the edge and replica threads spend. Live matches cost them about
+/// a fifth, so any more comes from a flood of requests.
+const OTHER_THREADS_PERCENT_MAX: u64 = 50;
+
 /// The processor time that a node's threads have spent on live matches since it started.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Reading {
     pub at: Time,
     pub edge: Duration,
     pub host: Duration,
+    pub other: Duration,
+    /// The time that the edge threads have waited for a core.
+    pub waiting: Duration,
     /// The present values of [`Effort::link`] and [`Effort::players`].
     pub link: u64,
     pub players: u64,
@@ -60,11 +68,12 @@ impl EffortMeter {
         groups.iter().map(load).collect()
     }
 
-    /// Takes a reading, and returns the effort that the node has kept up for the last few seconds.
-    pub fn measure(&mut self, reading: Reading) -> Effort {
-        let last = *self.last.get_or_insert(reading);
-        let elapsed = reading.at - last.at;
-        if elapsed >= SAMPLE_EVERY {
+    /// Takes a reading if one is due, and returns the effort that the node has kept up for the last few seconds.
+    pub fn measure(&mut self, now: Time, read: impl Fn() -> Reading) -> Effort {
+        let last = *self.last.get_or_insert_with(&read);
+        if now - last.at >= SAMPLE_EVERY {
+            let reading = read();
+            let elapsed = reading.at - last.at;
             let millicores = |now: Duration, before: Duration| {
                 (1000 * now.saturating_sub(before).as_micros() / elapsed.as_micros()) as u64
             };
@@ -74,7 +83,10 @@ impl EffortMeter {
                 self.samples.pop_front();
             }
             let Reading { link, players, .. } = reading;
-            self.samples.push_back(Effort { edge, host, link, players });
+            let other = millicores(reading.other, last.other)
+                .min((edge + host) * OTHER_THREADS_PERCENT_MAX / 100);
+            let waiting = millicores(reading.waiting, last.waiting);
+            self.samples.push_back(Effort { edge, host, link, players, other, waiting });
             self.last = Some(reading);
         }
         let samples = Some(&self.samples).filter(|samples| samples.len() == SAMPLES_KEPT);
@@ -86,6 +98,8 @@ impl EffortMeter {
             host: least(|it| it.host),
             link: least(|it| it.link),
             players: least(|it| it.players),
+            other: least(|it| it.other),
+            waiting: least(|it| it.waiting),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::admission::costs::Costs;
 use crate::admission::supply::Supply;
-use ironfield_core_membership::load::{Load, NodeLoad};
+use ironfield_core_membership::load::{Effort, Load, NodeLoad};
 use ironfield_protocol::Time;
 use std::time::Duration;
 
@@ -11,6 +11,9 @@ const STOP_AT_PERCENT: u64 = 80;
 
 /// Below this share, fixed costs hide what one more seat would cost, so no limit is drawn from them.
 const MEASURABLE_FROM_PERCENT: u64 = 25;
+
+/// The waits of a node with fewer players say nothing about what more of them would cost.
+const WAITING_COUNTS_FROM_PLAYERS: u64 = 1000;
 
 /// A thousandth of a core is this much processor time in each second.
 const NS_PER_MILLICORE: u64 = 1_000_000;
@@ -71,8 +74,15 @@ fn sum(nodes: &[NodeLoad], count: fn(&Load) -> u64) -> u64 {
     nodes.iter().filter_map(|node| node.load.as_deref()).map(count).sum()
 }
 
+/// If a node's edge threads wait for a core for longer than they run, something else has filled its machine. They then
+/// have only the time left in which they do neither. On a sound machine they wait for less, and this is zero.
+fn time_on_a_busy_machine(load: &Load) -> u64 {
+    let Effort { edge, waiting, players, .. } = load.effort;
+    if waiting > edge && players >= WAITING_COUNTS_FROM_PLAYERS { edge + waiting } else { 0 }
+}
+
 impl Resource {
-    fn all(nodes: &[NodeLoad], seats: u64) -> [Resource; 4] {
+    fn all(nodes: &[NodeLoad], seats: u64) -> [Resource; 5] {
         let (edge, host) = (sum(nodes, |it| it.effort.edge), sum(nodes, |it| it.effort.host));
         let (players, players_now) =
             (sum(nodes, |it| it.effort.players), sum(nodes, |it| it.players));
@@ -81,12 +91,12 @@ impl Resource {
 
         // A client costs about as much to take in as to serve for the 2 s of a failover, so a dead
         // machine's clients count twice. An edge thread may be full meanwhile. A machine's cores may
-        // not, since they also run the log, the API and whatever the measurements leave out.
+        // not, since they also run whatever the measurements leave out.
         let threads = Supply::of(nodes, |limits| 1000 * limits.edge_threads);
         let of_threads = threads
             .usable()
             .map(|usable| usable.min(threads.less_reconnects(usable * 100 / STOP_AT_PERCENT)));
-        let cores = Supply::shared(nodes, |limits| 1000 * limits.cores);
+        let cores = Supply::of_cores(nodes);
         [
             Resource {
                 name: "edge threads",
@@ -111,10 +121,17 @@ impl Resource {
             },
             Resource {
                 name: "processors",
-                used: edge + host,
+                used: sum(nodes, |it| it.effort.total()),
                 usable: cores.usable().map(|usable| threads.less_reconnects(usable)),
                 seats,
                 charge: |costs| costs.edge + costs.host,
+            },
+            Resource {
+                name: "busy machines",
+                used: sum(nodes, time_on_a_busy_machine),
+                usable: of_threads,
+                seats: players,
+                charge: |_| 0,
             },
         ]
     }

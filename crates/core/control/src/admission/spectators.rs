@@ -32,7 +32,7 @@ pub fn packets_max(nodes: &[NodeLoad]) -> Option<u64> {
     };
     let millicores = spare(Supply::of(nodes, allowed), |_| 0)?
         .min(spare(Supply::of(nodes, |it| 1000 * it.edge_threads), |it| it.edge)?)
-        .min(spare(Supply::shared(nodes, |it| 1000 * it.cores), |it| it.edge + it.host)?);
+        .min(spare(Supply::of_cores(nodes), Effort::total)?);
     Some(1_000_000 * millicores / Costs::of(nodes).edge)
 }
 

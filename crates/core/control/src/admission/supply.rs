@@ -25,34 +25,39 @@ pub struct Supply {
 impl Supply {
     /// The supply of something that each node has for itself.
     pub fn of(nodes: &[NodeLoad], limit: fn(&NodeLimits) -> u64) -> Supply {
-        Supply::by_machine(nodes, limit, u64::saturating_add)
+        Supply::by_machine(nodes, |all| all.iter().map(limit).fold(0, u64::saturating_add))
     }
 
-    /// The supply of something that the nodes of one machine share.
-    pub fn shared(nodes: &[NodeLoad], limit: fn(&NodeLimits) -> u64) -> Supply {
-        Supply::by_machine(nodes, limit, u64::max)
+    /// The supply of processor time, in thousandths of a core.
+    pub fn of_cores(nodes: &[NodeLoad]) -> Supply {
+        Supply::by_machine(nodes, |all| {
+            let millicores =
+                |it: &NodeLimits| if it.millicores > 0 { it.millicores } else { 1000 * it.cores };
+            let own = all.iter().filter(|it| it.has_own_cores).map(millicores).sum();
+            all.iter().map(millicores).fold(own, u64::max)
+        })
     }
 
-    fn by_machine(
-        nodes: &[NodeLoad],
-        limit: fn(&NodeLimits) -> u64,
-        combine: fn(u64, u64) -> u64,
-    ) -> Supply {
-        let reported = |node: &NodeLoad| node.load.as_ref().map(|load| limit(&load.limits));
+    /// `amount` says how much one machine provides, given the limits of its nodes.
+    fn by_machine(nodes: &[NodeLoad], amount: impl Fn(&[NodeLimits]) -> u64) -> Supply {
+        let reported = |node: &NodeLoad| node.load.as_ref().map(|load| load.limits);
         let (mut machines, mut serving) = (BTreeMap::new(), BTreeMap::new());
         for node in nodes {
             // A member that has been down since this host started is taken to be like the largest
             // other node of its kind.
             let is_gateway = |node: &NodeLoad| node.info.peer_address.is_none();
             let alike = nodes.iter().filter(|other| is_gateway(other) == is_gateway(node));
-            let amount = reported(node).or_else(|| alike.filter_map(reported).max()).unwrap_or(0);
+            let limits = reported(node)
+                .or_else(|| alike.filter_map(reported).max_by_key(|&it| amount(&[it])));
             for tally in
                 [Some(&mut machines), node.serving.then_some(&mut serving)].into_iter().flatten()
             {
-                let so_far = tally.entry(&node.info.machine).or_default();
-                *so_far = combine(*so_far, amount);
+                tally.entry(&node.info.machine).or_insert_with(Vec::new).extend(limits);
             }
         }
+        let [mut machines, serving] = [machines, serving].map(|tally| {
+            BTreeMap::from_iter(tally.into_iter().map(|(name, all)| (name, amount(&all))))
+        });
         machines.retain(|_, &mut amount| amount > 0);
         let total = machines.values().sum();
         let in_zone = |zone| {

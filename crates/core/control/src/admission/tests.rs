@@ -26,7 +26,7 @@ fn node(machine: usize, clients: u64, rooms: u64) -> NodeLoad {
         rooms,
         edge_threads: 2,
         cores: 4,
-        has_raw_sender: false,
+        ..NodeLimits::default()
     };
     let load = Some(Arc::new(Load { limits, ..Load::default() }));
     NodeLoad {
@@ -129,7 +129,7 @@ fn busy_cell(gateways_each: usize, edge: u64, host: u64) -> Capacity {
     let players = 3000 / nodes.len() as u64;
     for node in &mut nodes {
         let host = host * load(node).limits.rooms.min(1);
-        load(node).effort = Effort { edge, host, link: 0, players };
+        load(node).effort = Effort { edge, host, link: 0, players, ..Effort::default() };
     }
     load(&mut nodes[0])
         .groups
@@ -192,15 +192,8 @@ fn effort_counts_only_once_it_has_lasted_for_five_seconds() {
     let reported = [0, 100, 100, 100, 100, 900, 900, 900, 900, 900, 100].into_iter().zip(0..).map(
         |(ms, s)| {
             edge += Duration::from_millis(ms);
-            meter
-                .measure(Reading {
-                    at: start + Duration::from_secs(s),
-                    edge,
-                    host: Duration::ZERO,
-                    link: 0,
-                    players: 0,
-                })
-                .edge
+            let at = start + Duration::from_secs(s);
+            meter.measure(at, || Reading { at, edge, ..Reading::default() }).edge
         },
     );
     assert_eq!(reported.collect::<Vec<_>>(), [0, 0, 0, 0, 0, 100, 100, 100, 100, 900, 100]);
@@ -304,8 +297,13 @@ fn fill(mut nodes: Vec<NodeLoad>, per_s: u64, come_after_s: usize, hz: u64, edge
         let millicores = measured * hz * edge_us / 1000;
         for load in nodes.iter_mut().map(load) {
             let host = millicores / 5 / hosts * load.limits.rooms.min(1);
-            load.effort =
-                Effort { edge: millicores / count, host, link: 0, players: measured / count };
+            load.effort = Effort {
+                edge: millicores / count,
+                host,
+                link: 0,
+                players: measured / count,
+                ..Effort::default()
+            };
             load.players = players / count;
             load.socket_clients = load.players.min(load.limits.socket_clients);
         }
@@ -417,4 +415,57 @@ fn a_groups_turns_count_as_measured_once_they_have_been_sent_for_five_seconds() 
         meter.measure_groups(start + Duration::from_secs(s), &[size])[&id].seat_turns_measured
     });
     assert_eq!(measured.collect::<Vec<_>>(), [0, 0, 0, 0, 0, 10, 10, 10, 10, 10, 10, 90, 20]);
+}
+
+/// The seats at which a cell of three machines stops, if each node has 1,000 players and this change to its load.
+fn seats_max_with(gateways_each: usize, change: impl Fn(&mut Load)) -> Option<(u64, &'static str)> {
+    let mut nodes = cell(3, gateways_each);
+    for node in &mut nodes {
+        load(node).effort = Effort { edge: 400, host: 100, players: 1000, ..Effort::default() };
+        change(load(node));
+    }
+    Headroom::of(&nodes, 1000 * nodes.len() as u64).seats_max
+}
+
+#[test]
+fn the_threads_that_carry_no_turns_count_against_the_cores() {
+    let with_other =
+        |other| seats_max_with(0, |it| (it.limits.cores, it.effort.other) = (1, other));
+    assert_eq!([0, 100].map(with_other), [2400, 2000].map(|it| Some((it, "processors"))));
+}
+
+#[test]
+fn a_flood_of_requests_counts_for_only_half_as_much_as_the_matches() {
+    let mut meter = EffortMeter::default();
+    let efforts = (0..10).map(|s| {
+        let (other, at) = (Duration::from_secs(s), Time::ZERO + Duration::from_secs(s));
+        meter.measure(at, || Reading { at, edge: other / 10, other, ..Reading::default() })
+    });
+    assert_eq!(efforts.last().map(|it| (it.edge, it.other)), Some((100, 50)));
+}
+
+#[test]
+fn a_container_has_only_its_own_share_of_a_large_machine() {
+    let with_share = |gateways_each, millicores, has_own_cores| {
+        seats_max_with(gateways_each, |it| {
+            it.limits = NodeLimits { cores: 32, millicores, has_own_cores, ..it.limits }
+        })
+    };
+    assert_eq!(with_share(0, 500, true), Some((1200, "processors")));
+    assert_eq!(with_share(1, 500, true), Some((2400, "processors")), "the shares add up");
+    assert_eq!(with_share(1, 500, false), Some((1200, "processors")), "but limits may overlap");
+}
+
+/// The figures are those of a sound machine and of a full one, in `journal/where-the-time-goes.md`.
+#[test]
+fn a_cell_is_full_when_its_edge_threads_mostly_wait_for_a_core() {
+    let with_times = |edge, waiting, players| {
+        seats_max_with(0, |it| {
+            it.limits.edge_threads = 1;
+            it.effort = Effort { edge, waiting, players, ..Effort::default() };
+        })
+    };
+    assert_eq!(with_times(230, 160, 1000), with_times(230, 0, 1000));
+    assert_eq!(with_times(270, 600, 1000), Some((1726, "busy machines")));
+    assert_eq!(with_times(10, 600, 20), None, "a busy neighbour does not stop a nearly empty cell");
 }

@@ -2,7 +2,7 @@
 
 mod descriptions;
 pub mod recorder;
-mod starvation;
+pub(crate) mod starvation;
 pub(crate) mod usage;
 
 use crate::health::report::GetReport;

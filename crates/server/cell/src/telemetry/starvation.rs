@@ -60,6 +60,12 @@ pub fn turn_threads() -> Vec<ThreadTimes> {
     fs::read_dir("/proc/self/task").into_iter().flatten().flatten().filter_map(read).collect()
 }
 
+/// The time that all edge threads together have waited for a core.
+pub fn edges_waiting() -> Duration {
+    let edges = turn_threads().into_iter().filter(|it| it.name.starts_with("edge-"));
+    edges.map(|it| Duration::from_secs_f64(it.waiting)).sum()
+}
+
 /// What a hypervisor has taken from the machine's average core.
 pub fn stolen() -> Duration {
     stolen_in(&fs::read_to_string("/proc/stat").unwrap_or_default())

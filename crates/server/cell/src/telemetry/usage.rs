@@ -9,13 +9,17 @@ pub(crate) struct Usage {
 
 impl Usage {
     pub fn now() -> Usage {
-        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
-        // SAFETY: `time` is valid for the one write that the call makes.
-        unsafe { libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut time) };
         let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
         let rss = status.lines().find_map(|line| line.strip_prefix("VmRSS:"));
         let rss_kib = rss.and_then(|rest| rest.split_whitespace().next()?.parse::<u64>().ok());
-        let cpu = Duration::new(time.tv_sec as u64, time.tv_nsec as u32);
-        Usage { cpu, rss_bytes: rss_kib.unwrap_or(0) << 10 }
+        Usage { cpu: processor_time(), rss_bytes: rss_kib.unwrap_or(0) << 10 }
     }
+}
+
+/// The processor time of all the process's threads.
+pub(crate) fn processor_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is valid for the one write that the call makes.
+    unsafe { libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }

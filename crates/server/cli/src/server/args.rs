@@ -31,7 +31,10 @@ pub struct NodeArgs {
     /// This node's own directory. A gateway keeps only its copy of the cluster's membership there
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
-    /// How many cores it may use [default: all, up to 16]
+    /// The thousandths of a core that are set aside for it, on a machine that it shares [default: all that it may use]
+    #[arg(long, value_parser = value_parser!(u64).range(1..=1_024_000))]
+    pub millicores: Option<u64>,
+    /// How many threads carry turns [default: one for each of its cores, up to 16]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
     /// The format of the log, which goes to standard error. IRONFIELD_LOG sets its level

@@ -212,6 +212,7 @@ async fn serve(
         listener,
         metrics,
         admits_all: args.admit_all,
+        cores: args.cores(),
         host: host_config,
     };
     let node = ironfield_server_api::start(config)?;

@@ -136,9 +136,14 @@ impl NodeArgs {
         Ok(Some(Etcd::new(http, endpoints, self.etcd_user.clone().zip(password))))
     }
 
+    /// This node's share of its machine's cores.
+    pub fn cores(&self) -> ironfield_server_api::CoreShare {
+        ironfield_server_api::CoreShare::of_process(self.millicores)
+    }
+
     /// How many edge threads to start. A host leaves one core to its replica thread and its log.
     pub fn edge_threads(&self, is_host: bool) -> usize {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let cores = self.cores().threads();
         let threads = self.threads.map_or(cores.min(THREADS_DEFAULT_MAX), usize::from);
         (threads - usize::from(is_host)).max(1)
     }

@@ -93,7 +93,7 @@ fn spectators_who_come_and_go_leave_only_the_unused_passes_counted() {
 #[test]
 fn a_busy_cell_of_the_league_takes_its_largest_audiences_and_keeps_room_for_its_own() {
     let mut cell = Cell::of_small_hosts(5);
-    let effort = Effort { edge: 400, host: 100, link: 0, players: 1500 };
+    let effort = Effort { edge: 400, host: 100, players: 1500, ..Effort::default() };
     cell.nodes.iter_mut().for_each(|node| load(node).effort = effort);
     // No host of the league gets more than 800, of all matches together.
     let guests = cell.fill(match_of(7, 8, 10));
