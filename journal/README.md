@@ -85,6 +85,7 @@ before the first release.
 | [congestion](congestion.md) | Each edge thread paces its packets by what all its clients lose, and how long they wait. |
 | [second-path](second-path.md) | A follower relays turns when the path from the leader stalls. |
 | [one-client](one-client.md) | Three ways in which one client could harm others, and their cures. |
+| [cheap-passes](cheap-passes.md) | A spectator's pass needs no log entry and no call, and is issued at the lowest priority. |
 | [descriptors](descriptors.md) | One budget shares out a process's file descriptors. |
 | [shares](shares.md) | Each API key and each pass has a share of a node, and an order waits for its audit line. |
 | [transports](transports.md) | Our own UDP transport on Noise, compared with QUIC. |
@@ -177,6 +178,7 @@ before the first release.
 | [fuzzing](fuzzing.md) | Fuzz targets corrupt real traffic instead of sending random bytes. |
 | [league](league.md) | How the load tester measures, and checks the promises. |
 | [witnesses](witnesses.md) | Each machine records its own stalls, and a rule fixed beforehand makes them faults. |
+| [control-plane](control-plane.md) | The API is five crates over two cores, and runs whole in simulated time. |
 | [instruments](instruments.md) | The load tester reports its own lag, and the simulator runs UDP and fills edges. |
 | [reference-game](reference-game.md) | The demo game is cheap to run, yet exposes any wrong byte. |
 | [audit](audit.md) | What an independent client and checker found under faults. |

@@ -1,35 +1,36 @@
-# The control plane: any node answers
+# The control plane's layers, and its simulation
 
-**The problem.** A matchmaker should need one address and a retry loop. But only a group's leader can
-act on a match, leaders move, and a dead host is usually silent: its socket accepts and then says
-nothing.
+**The problem.** Half of the server was outside the simulator. `server/api` had 77 files in one circle of imports, and any of them could add methods to `Node`.
+Whether a match exists, and whether a host may be removed, were tested only on real processes, one hand-written story at a time.
 
-**Options.** Only the chosen one was built, so there are no figures for the others.
+## Two cores
 
-| Option | Why not, or why |
+Capacity, health, draining, removal and a pass's edges went to `core/control`. The view of membership went to a second core, `core/membership`.
+One core would have made `server/net`, and so every crate with a socket, depend on `core/host`, and be rebuilt after each change to it.
+
+## Five crates
+
+Each layer has its own state, and keeps the layer below in an `Arc`. An RPC names the layer that serves it. A call to the node's own address is served directly, so a layer can make only the calls that it or a lower one serves, and the compiler checks that.
+
+A layer dereferences to the one below. Explicit fields (`self.matches.cell.peers`) would show more, but would have changed most lines of 14,000 while others were working in them. The walls hold either way.
+
+`scripts/import-cycles` now counts the files in circles for every crate, and refuses a rise.
+
+## The simulation
+
+We chose to replace the I/O under the real API, and not to teach the existing simulator the control core's verdicts. A false 404 arises between a leader's answer, the store's and the code that combines them, which no core holds.
+
+| Replaced | By |
 |---|---|
-| Redirect the caller to the leader | Every matchmaker would have to follow a failover by itself, and reach every host. |
-| Carry API calls on the trunks | Replays of many megabytes would queue in front of turns, and trunks stay inside a cell. |
-| Forward over HTTP/1.1 with a short timeout | One connection for each request in flight; and ending a match rightly takes 2 s, longer than we want to wait for a frozen host. |
-| **Forward over HTTP/2, with pings** | One connection for each pair of nodes. A ping after 0.4 s of silence, unanswered for 1.1 s, tells a dead host from a slow answer. |
+| The clock | Tokio's paused clock |
+| Connections between APIs | Calls to the other node's real router, which are delayed, dropped, repeated, or delivered up to 15 s after they have failed |
+| The bucket | `object_store`'s store in memory, with delays, outages and lost answers |
+| The replica thread and its disk | A loop that steps the real core every 5 ms |
+| The edge | One to which nobody connects |
 
-Each question between nodes is a type with one `answer` function, which runs in place when a node asks
-itself. A cell of one's own and a foreign cell therefore take the same code, and a gateway got the
-whole API at no cost.
+A crashed process's tasks cannot be picked out of the one runtime. They run on, cut off from the network, the store and the core, and the next run gets a copy of their files.
 
-Servers prove themselves to each other with a key derived from the ticket key, inside TLS, and not with
-client certificates: the API's port also serves matchmakers, and one listener is easier to run than
-two. The matchmaker's key does not open those routes. Trunks do use mutual TLS.
+**A wrong guess.** We expected one thread and a paused clock to make a seed repeat. Three runs of one seed had 7, 9 and 9 crashes. Work on blocking threads finished in a different order, and `select!` draws its own random numbers.
+The simulation now does blocking work on its own thread, and every `select!` in those crates is biased.
 
-**What went wrong**
-
-- `/metrics` answered 200 with an empty body. The exporter and the workspace used different versions of
-  the `metrics` crate, so they had different global recorders, and `promtool check metrics` is happy
-  with nothing at all. The test that caught it asks that every name used by an alert or a dashboard
-  panel is really served.
-- The test that replaces a host and then restarts another failed in 5 runs of 8. The fault was in
-  recovery: in a quiet group the restarted replica's log equalled its peers', but its disk did not yet
-  know that the old host's removal was committed, so it waited for that host for ever. Among equal logs
-  it now believes the one that knows most. The same test then passed 9 runs of 9.
-
-**Left open.** One API key serves matchmakers and operators alike. An idempotency key lasts an hour.
+**Not simulated:** players, gateways, etcd and other cells, lost or restored disks, TLS and HTTP's framing, the audit, and older formats.

@@ -14,7 +14,8 @@ use ironfield_server_rpc::members::ListMembers;
 use ironfield_server_rpc::{Result, Rpc};
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a draining edge waits for its clients to move.
@@ -110,10 +111,16 @@ impl Admin {
         let mut elsewhere = edge_list::edges(&members, None, EdgeOrder::drawn(fastrand::u128(..)));
         elsewhere.retain(|edge| members.iter().any(|m| m.status.serving && m.info.id == edge.node));
         let (core, edge) = (self.host.as_ref().map(|host| host.core.clone()), self.edge.clone());
-        let handed_over = tokio::task::spawn_blocking(move || {
-            let handed_over = core.is_none_or(|core| core.drain(HANDOVER_TIMEOUT));
-            edge.drain(elsewhere, CLIENTS_GRACE);
-            handed_over
+        // It goes on if the caller hangs up.
+        let handed_over = tokio::spawn(async move {
+            let handed_over = match core {
+                Some(core) => core.drain(HANDOVER_TIMEOUT).await,
+                None => true,
+            };
+            let clients_moved = ironfield_server_archive::on_blocking_thread(move || {
+                edge.drain(elsewhere, CLIENTS_GRACE)
+            });
+            clients_moved.await.is_ok() && handed_over
         });
         match handed_over.await {
             Ok(true) => Ok(()),

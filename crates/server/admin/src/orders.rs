@@ -9,7 +9,7 @@ use ironfield_server_cell::health::gather;
 use ironfield_server_membership::zones;
 use ironfield_server_rpc::Result;
 use ironfield_server_rpc::leader::AtCore;
-use std::time::Instant;
+use tokio::time::Instant;
 
 impl Admin {
     /// Gives an order that counts only if nothing has been decided since the version `as_of`.

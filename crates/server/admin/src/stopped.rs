@@ -6,7 +6,8 @@ use ironfield_protocol::NodeId;
 use ironfield_server_cell::health::gather;
 use ironfield_server_rpc::Result;
 use ironfield_server_rpc::error::nothing_changed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// Hosts take a moment to notice that one has stopped. A command that is given sooner waits up to
 /// this long for them.

@@ -10,7 +10,7 @@ use ironfield_server_rpc::call::FAILOVER_TIMEOUT;
 use ironfield_server_rpc::error::nothing_changed;
 use ironfield_server_rpc::{Result, Rpc};
 use serde::{Deserialize, Serialize};
-use std::time::Instant;
+use tokio::time::Instant;
 
 /// Reads the version that an order about this subject must name, so that a copy of the order
 /// which is held up cannot undo a later one.

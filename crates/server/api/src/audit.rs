@@ -89,7 +89,7 @@ impl Line {
 }
 
 /// The queue of the thread that writes the lines.
-pub struct Audit(SyncSender<Queued>);
+pub struct Audit(Option<SyncSender<Queued>>);
 
 struct Queued {
     line: Line,
@@ -104,12 +104,20 @@ impl Audit {
                 is_written.send(line.write()).ok();
             }
         })?;
-        Ok(Audit(sender))
+        Ok(Audit(Some(sender)))
+    }
+
+    /// Takes every line for written. Simulated time cannot wait for a thread.
+    pub fn discarding() -> Audit {
+        Audit(None)
     }
 
     fn queue(&self, line: Line) -> oneshot::Receiver<bool> {
         let (is_written, answer) = oneshot::channel();
-        self.0.try_send(Queued { line, is_written }).ok();
+        match &self.0 {
+            Some(queue) => drop(queue.try_send(Queued { line, is_written })),
+            None => _ = is_written.send(true),
+        }
         answer
     }
 

@@ -15,7 +15,8 @@ use ironfield_server_rpc::resource::Resource;
 use ironfield_server_rpc::{Error, Result};
 use std::sync::{Arc, Mutex};
 use std::task::Context;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// An answer waits this long for an unread body of up to this length, so that the connection can be kept.
 const SHORT_BODY_BYTES: u64 = 256;

@@ -40,11 +40,13 @@ pub use ironfield_server_cell::cores::CoreShare;
 pub use ironfield_server_cell::telemetry::recorder::Metrics;
 pub use ironfield_server_rpc::Error;
 pub use ironfield_server_rpc::client::{Client, ClientError, install_crypto};
+pub use ironfield_server_rpc::peer_client::PeerClient;
 pub use ironfield_server_rpc::peers::{Host, Process};
 pub use ironfield_server_rpc::resolver::Resolver;
 pub use node::Node;
 pub use scopes::forbidden;
 
+use audit::Audit;
 use ironfield_server_admin::admin::Admin;
 use ironfield_server_cell::monitor::CellMonitor;
 use ironfield_server_host::ArchiveJob;
@@ -57,7 +59,6 @@ use tokio::sync::mpsc;
 /// What the API needs of its process.
 pub struct Config {
     pub process: Process,
-    pub listener: std::net::TcpListener,
     pub metrics: Metrics,
     /// Whether admission control is off.
     pub admits_all: bool,
@@ -76,10 +77,22 @@ pub struct HostConfig {
 }
 
 /// Starts the API and its background tasks, which run for as long as the current Tokio runtime.
-pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
-    let Config { process, listener, metrics, admits_all, cores, host } = config;
+pub fn start(config: Config, listener: std::net::TcpListener) -> std::io::Result<Arc<Node>> {
     listener.set_nonblocking(true)?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
+    let node = start_layers(config, Audit::start()?);
+    spawn(&node, |served| connection::serve(served, listener, node.tls));
+    Ok(node)
+}
+
+/// The same with no socket and no audit, for a simulation. The caller gives requests to the router.
+pub fn start_in_memory(config: Config) -> axum::Router {
+    let caller = Arc::new(caller::Caller::new(std::net::Ipv6Addr::LOCALHOST.into()));
+    routes::router(start_layers(config, Audit::discarding())).layer(axum::Extension(caller))
+}
+
+fn start_layers(config: Config, audit: Audit) -> Arc<Node> {
+    let Config { process, metrics, admits_all, cores, host } = config;
     let (replace_after, linger) =
         host.as_ref().map(|it| (it.replace_after, it.linger)).unwrap_or_default();
 
@@ -89,13 +102,12 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
     let admin = Arc::new(Admin { matches: matches.clone() });
     let node = Arc::new(Node {
         admin: admin.clone(),
-        audit: audit::Audit::start()?,
+        audit,
         readiness: Default::default(),
         broadcasts: Default::default(),
         unsent_files: Default::default(),
     });
 
-    spawn(&node, |node| connection::serve(node, listener, peers.tls));
     ironfield_server_rpc::start(&peers);
     ironfield_server_cell::start(&cell, replace_after);
     ironfield_server_matches::start(&matches, host.map(|it| it.archive_jobs));
@@ -103,5 +115,5 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
     if peers.host.is_some() {
         spawn(&node, async |node| node.await_catching_up().await);
     }
-    Ok(node)
+    node
 }

@@ -3,8 +3,9 @@
 
 use ironfield_protocol::api::NodeState;
 use std::sync::atomic::AtomicBool;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 const GOOD_FOR: Duration = Duration::from_millis(100);
 

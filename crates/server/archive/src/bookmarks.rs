@@ -11,7 +11,8 @@ use ironfield_protocol::{CellId, frame};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// The stream that holds them. Every other has a random number.
 pub const BOOKMARKS: u64 = 0;

@@ -8,11 +8,12 @@ mod rules;
 mod signing;
 mod transport;
 
+pub use client::{Clients, Objects, clients};
 pub use parts::Uploads;
 
 use crate::{Blob, Result, Source};
 use bytes::Bytes;
-use client::{Client, Clients};
+use client::Client;
 use ironfield_server_net::Keys;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
@@ -24,7 +25,7 @@ const CAUSE_CHARS_MAX: usize = 600;
 
 pub struct Bucket {
     pub objects: Client,
-    pub rules: rules::Rules,
+    pub rules: Option<rules::Rules>,
     /// The service that it is reached at, or nothing for Amazon's.
     pub endpoint: String,
     parts: Client,
@@ -36,20 +37,15 @@ pub struct Bucket {
 }
 
 impl Bucket {
+    pub fn new(clients: Clients, probe: Path, uploads: Uploads) -> Bucket {
+        let Clients { objects, parts, rules, endpoint } = clients;
+        let (honours_condition, loses_races) = Default::default();
+        Bucket { objects, rules, endpoint, parts, uploads, probe, honours_condition, loses_races }
+    }
+
     /// Opens `s3://bucket/prefix` with the usual `AWS_*` variables, or `ironfield://host:port/prefix` with the keys.
     pub fn at(url: &str, keys: Option<&Keys>, probe: Path, uploads: Uploads) -> Result<Bucket> {
-        let Clients { objects, parts, rules, endpoint } = client::clients(url, keys)?;
-        let (honours_condition, loses_races) = Default::default();
-        Ok(Bucket {
-            objects,
-            rules,
-            endpoint,
-            parts,
-            uploads,
-            probe,
-            honours_condition,
-            loses_races,
-        })
+        Ok(Bucket::new(clients(url, keys)?, probe, uploads))
     }
 
     /// Stores a new object, and fails if its name is taken.

@@ -208,6 +208,7 @@ impl Archive {
             }
         };
         tokio::select! {
+            biased;
             deleted = sweep => deleted,
             error = objection => error,
         }

@@ -79,6 +79,7 @@ impl Archive {
         let mut last_failure = String::new();
         loop {
             tokio::select! {
+                biased;
                 Some((request, reply)) = submissions.recv() => {
                     core.set_keepers(cell.keepers());
                     core.set_stream(self.feed.stream());

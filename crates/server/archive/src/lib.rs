@@ -49,7 +49,7 @@ mod watchdog;
 
 pub use attachments::{Attached, Attachments};
 pub use bookmarks::Bookmark;
-pub use bucket::cause_of;
+pub use bucket::{Objects, cause_of};
 pub use cell::Cell;
 pub use checksum::{Checksum, read_json};
 pub use find::Part;
@@ -63,7 +63,7 @@ pub use ironfield_server_storage::{Blob, Source};
 pub use lookup::Lookup;
 pub use pacer::Pacer;
 pub use probes::{Probe, ProbeAnswer, Testimony};
-pub use runtime::on_runtime;
+pub use runtime::{allow_blocking, on_blocking_thread, on_runtime};
 pub use saves::SnapshotFile;
 pub use store::{Location, Store};
 
@@ -164,7 +164,7 @@ impl Archive {
 async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> std::io::Result<T> + Send + 'static,
 ) -> std::io::Result<T> {
-    tokio::task::spawn_blocking(work).await?
+    on_blocking_thread(work).await?
 }
 
 fn free_bytes(path: &std::path::Path) -> std::io::Result<u64> {
@@ -173,5 +173,5 @@ fn free_bytes(path: &std::path::Path) -> std::io::Result<u64> {
 }
 
 fn random() -> u64 {
-    getrandom::u64().expect("the system has randomness")
+    fastrand::u64(..)
 }

@@ -6,7 +6,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use ironfield_core_archive::{PageReader, Positions};
 use ironfield_protocol::api::FeedEvent;
-use std::time::Instant;
+use tokio::time::Instant;
 
 impl Archive {
     /// Reads a page of the backlog, and advances `cursor` past it. A page that has events ends at the `deadline`.

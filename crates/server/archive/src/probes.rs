@@ -12,8 +12,9 @@ use ironfield_protocol::format::OptionalSince;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use tokio::time::{sleep, timeout};
 
 /// After any news, the gap between two rounds starts at the first of these, and grows to the second.

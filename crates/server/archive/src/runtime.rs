@@ -1,8 +1,26 @@
-//! Keeps pooled connections on one runtime, whichever thread has opened them.
+//! Decides which thread does a piece of work.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use tokio::runtime::Handle;
+use tokio::task::JoinError;
+
+thread_local! {
+    static MAY_BLOCK: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs work that may take long, or wait for a disk, on a thread where that is allowed.
+pub async fn on_blocking_thread<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, JoinError> {
+    if MAY_BLOCK.get() { Ok(work()) } else { tokio::task::spawn_blocking(work).await }
+}
+
+/// Has the calling thread do such work itself. A simulation does that, so that no other thread's timing affects it.
+pub fn allow_blocking() {
+    MAY_BLOCK.set(true);
+}
 
 /// Runs the future that `start` makes on the calling thread, but has `runtime` drive its sockets and tasks. A connection
 /// that a thread of low priority opens would otherwise hold up every later request that shares it.

@@ -82,6 +82,7 @@ impl Archive {
             }
         });
         tokio::select! {
+            biased;
             () = &mut setting_aside => attaching.await,
             outcome = &mut attaching => {
                 if outcome.is_err() {

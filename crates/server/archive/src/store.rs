@@ -14,7 +14,7 @@ pub(crate) use check_ins::{CheckIn, Run};
 pub(crate) use horizon::Horizon;
 pub(crate) use marks::{Anchor, Standing};
 
-use crate::bucket::{Bucket, Uploads, unless_missing};
+use crate::bucket::{Bucket, Clients, Objects, Uploads, unless_missing};
 use crate::layout::{self, Partition};
 use crate::outline::Outline;
 use crate::{Blob, Checksum, Lookup, Name, Result, checksum, streaming};
@@ -57,11 +57,26 @@ pub struct Store {
 impl Store {
     /// Makes no request, and touches no disk. The process must already have a default provider for `rustls`.
     pub fn open(location: Location, faults: Faults) -> Result<Store> {
-        let Location { archive, keys, cell, host, scratch } = location;
+        Ok(Store::with_clients(
+            crate::bucket::clients(location.archive, location.keys)?,
+            location,
+            faults,
+        ))
+    }
+
+    /// A store that is not reached over HTTP, such as that of a simulation.
+    pub fn over(objects: std::sync::Arc<dyn Objects>, location: Location) -> Store {
+        let clients =
+            Clients { parts: objects.clone(), objects, rules: None, endpoint: String::new() };
+        Store::with_clients(clients, location, Faults::none())
+    }
+
+    fn with_clients(clients: Clients, location: Location, faults: Faults) -> Store {
+        let Location { archive, cell, host, scratch, .. } = location;
         let probe = format!("{}/{}", layout::tokens_path(cell), crate::random());
         let uploads = Uploads::new(layout::UPLOADS.into(), format!("{cell}-{host}"));
-        Ok(Store {
-            bucket: Bucket::at(archive, keys, probe.into(), uploads)?,
+        Store {
+            bucket: Bucket::new(clients, probe.into(), uploads),
             place: archive.trim_end_matches('/').into(),
             proof: Default::default(),
             record_access: Mutex::default(),
@@ -70,7 +85,7 @@ impl Store {
             scratch,
             reserve_bytes: 0,
             faults,
-        })
+        }
     }
 
     pub(crate) fn endpoint(&self) -> &str {
@@ -154,7 +169,8 @@ impl Store {
 
     /// The bucket's lifecycle configuration, which is empty if it has none. It is `None` if hosts may not read it.
     pub(crate) async fn lifecycle_rules(&self) -> Result<Option<String>> {
-        self.bucket()?.rules.read().await
+        let Some(rules) = &self.bucket()?.rules else { return Ok(None) };
+        rules.read().await
     }
 
     /// Visits each file that `owner` has under `section`, with the object that it holds and its date.

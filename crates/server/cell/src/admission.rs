@@ -13,7 +13,6 @@ use ironfield_protocol::CellId;
 use ironfield_protocol::api::{CellLoad, ProblemCode};
 use ironfield_protocol::format::Format;
 use ironfield_server_membership::{Load, NodeLimits, NodeLoad};
-use ironfield_server_net::clock;
 use ironfield_server_rpc::{Error, Result, Rpc};
 use metrics::gauge;
 use serde::{Deserialize, Serialize};
@@ -54,7 +53,7 @@ impl Rpc for Reserve {
         let Some(capacity) = node.capacity_to_admit() else { return Ok(()) };
         let mut reservations = node.reservations.lock().unwrap();
         reservations
-            .reserve(clock::now(), &capacity, self.demand, self.watched, self.request)
+            .reserve(node.now(), &capacity, self.demand, self.watched, self.request)
             .map_err(|shortage| {
                 Error::overloaded(format_args!(
                     "cell {} has no room for {shortage}",
@@ -86,11 +85,7 @@ impl Rpc for RenewBlock {
             return decision;
         }
         let Some(capacity) = node.capacity_to_admit() else { return Ok(false) };
-        Ok(node.reservations.lock().unwrap().renew_block(
-            clock::now(),
-            &capacity,
-            &forwarded.renewal,
-        ))
+        Ok(node.reservations.lock().unwrap().renew_block(node.now(), &capacity, &forwarded.renewal))
     }
 }
 
@@ -140,7 +135,7 @@ impl CellMonitor {
     fn capacity_to_admit(&self) -> Option<Capacity> {
         let nodes = self.cell_loads();
         let mut capacity = Capacity::of(&nodes)?;
-        self.ratchet.lock().unwrap().apply(clock::now(), &nodes, &mut capacity.headroom);
+        self.ratchet.lock().unwrap().apply(self.now(), &nodes, &mut capacity.headroom);
         Some(capacity)
     }
 
@@ -150,7 +145,7 @@ impl CellMonitor {
         loop {
             is_wanted.notified().await;
             let Some(renewal) = block.lock().unwrap().renew(self.info.id) else { continue };
-            let (asked_at, request) = (clock::now(), RenewBlock { renewal, is_forwarded: false });
+            let (asked_at, request) = (self.now(), RenewBlock { renewal, is_forwarded: false });
             let is_granted = self.call_cell(self.info.cell, &request).await.unwrap_or(false);
             block.lock().unwrap().on_renewed(asked_at, &request.renewal, is_granted);
             tokio::time::timeout(RENEW_EVERY, is_half_used.notified()).await.ok();
@@ -159,7 +154,7 @@ impl CellMonitor {
 
     fn take_from_block(&self, grant: Grant) -> bool {
         let mut block = self.own_block.block.lock().unwrap();
-        let is_taken = block.take(clock::now(), grant);
+        let is_taken = block.take(self.now(), grant);
         self.own_block.is_wanted.notify_one();
         if block.is_half_used() {
             self.own_block.is_half_used.notify_one();
@@ -216,7 +211,7 @@ impl CellMonitor {
         let groups: Vec<_> = core.into_iter().flat_map(|core| core.group_sizes()).collect();
         let threads_short_of_packets =
             if edge.packet_limit > 0 { edge.congested_threads } else { 0 };
-        let (now, mut meter) = (clock::now(), self.effort.lock().unwrap());
+        let (now, mut meter) = (self.now(), self.effort.lock().unwrap());
         let read = || {
             let on_edges = Duration::from_micros(edge.processor_us);
             let host = core.map_or(Duration::ZERO, |core| core.processor_time());
@@ -258,14 +253,14 @@ impl CellMonitor {
 
     pub(crate) fn cell_load(&self) -> Option<CellLoad> {
         let capacity = Capacity::of(&self.cell_loads())?;
-        Some(capacity.load(self.reservations.lock().unwrap().promised(clock::now(), &capacity)))
+        Some(capacity.load(self.reservations.lock().unwrap().promised(self.now(), &capacity)))
     }
 
     /// Sets the gauges that say how full the cell is. Only a host hears from every node.
     pub(crate) fn publish_cell_capacity(&self) {
         let capacity = self.host.as_ref().and_then(|_| Capacity::of(&self.cell_loads()));
         let Some(capacity) = capacity else { return };
-        let promised = self.reservations.lock().unwrap().promised(clock::now(), &capacity);
+        let promised = self.reservations.lock().unwrap().promised(self.now(), &capacity);
         gauge!("ironfield_cell_clients").set(promised.clients() as f64);
         gauge!("ironfield_cell_rooms").set(promised.rooms as f64);
         let as_gauge = |limit: Option<u64>| limit.map_or(f64::INFINITY, |limit| limit as f64);

@@ -7,7 +7,8 @@ use ironfield_protocol::CellId;
 use ironfield_server_membership::CellRecord;
 use ironfield_server_rpc::{Error, Result, Rpc};
 use serde::{Deserialize, Serialize};
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 use tokio::time::timeout;
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);

@@ -7,7 +7,8 @@ use ironfield_protocol::NodeId;
 use ironfield_server_membership::{Member, RunId};
 use ironfield_server_rpc::members::ListMembers;
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 

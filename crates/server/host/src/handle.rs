@@ -9,8 +9,9 @@ use ironfield_server_net::LocalHost;
 use ironfield_server_storage::Blob;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::sync::{Semaphore, oneshot};
+use tokio::time::Instant;
 
 /// The most calls that may await an answer. The largest call is a 128 KiB part of a recorded log,
 /// so they take 256 MiB at worst.
@@ -42,7 +43,7 @@ impl Handle {
         board: Board,
         scrubbed: Scrubbed,
         local_host: LocalHost,
-        thread: JoinHandle<()>,
+        thread: Option<JoinHandle<()>>,
     ) -> Handle {
         Handle {
             mailbox,
@@ -51,7 +52,7 @@ impl Handle {
             local_host,
             calls: Arc::new(Semaphore::new(CALLS_MAX)),
             downloads: Arc::new(Semaphore::new(DOWNLOADS_MAX)),
-            thread: Arc::new(Mutex::new(Some(thread))),
+            thread: Arc::new(Mutex::new(thread)),
         }
     }
 
@@ -136,14 +137,14 @@ impl Handle {
     }
 
     /// Hands over every group that this host leads, and returns whether that was done within
-    /// `limit`. It blocks.
-    pub fn drain(&self, limit: Duration) -> bool {
+    /// `limit`.
+    pub async fn drain(&self, limit: Duration) -> bool {
         let until = Instant::now() + limit;
         self.ask(&self.calls, (), |caller| Message::Call(Call::Drain(true), caller));
         while Instant::now() < until {
             // This is long enough for the statistics to be newer than the call, and for edges to
             // hear who leads now.
-            std::thread::sleep(Duration::from_millis(250));
+            tokio::time::sleep(Duration::from_millis(250)).await;
             if self.stats().groups_led == 0 {
                 return true;
             }

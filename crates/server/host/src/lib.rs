@@ -11,6 +11,7 @@
 
 mod archive;
 mod census;
+mod detached;
 mod disk_stalls;
 mod driver;
 mod handle;
@@ -22,9 +23,12 @@ mod marker;
 mod monitor;
 mod priority;
 mod stats;
+mod tuning;
 
 pub use archive::{ArchiveJob, EvidenceJob, Question, Receipt};
+pub use detached::Detached;
 pub use handle::Handle;
+pub use tuning::Tuning;
 
 use ironfield_core_host::{Host, Marker, Restored};
 use ironfield_server_membership::Membership;
@@ -35,7 +39,6 @@ use marker::MarkerFile;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 /// What [`start`] needs to run a host.
 pub struct Config {
@@ -50,29 +53,6 @@ pub struct Config {
     pub keys: Option<Keys>,
     pub faults: Faults,
     pub tuning: Tuning,
-}
-
-/// The driver's settings that an operator may tune.
-#[derive(Clone, Debug)]
-pub struct Tuning {
-    /// The least time from the start of one sync of the log to the start of the next.
-    pub sync_batch: Duration,
-    /// With less free disk space than this, the host takes no new matches, and keeps the rest for
-    /// those that it has.
-    pub disk_reserve_bytes: u64,
-    /// Whether background jobs run at a lower priority and rate than live turns. Turn it off only
-    /// to measure the difference.
-    pub budgets: bool,
-}
-
-impl Default for Tuning {
-    fn default() -> Tuning {
-        Tuning {
-            sync_batch: Duration::from_millis(2),
-            disk_reserve_bytes: 256 << 20,
-            budgets: true,
-        }
-    }
 }
 
 /// The reason why a host could not start.
@@ -144,7 +124,7 @@ pub fn start(
         }
         drop(dir);
     })?;
-    Ok(Handle::new(mailbox, board, scrubbed, local_host, thread))
+    Ok(Handle::new(mailbox, board, scrubbed, local_host, Some(thread)))
 }
 
 fn open_marker(path: PathBuf, faults: &Faults) -> Option<(MarkerFile, Option<Marker>)> {

@@ -1,7 +1,7 @@
 //! Watches the disk's free space on a thread of its own, because even that call can block.
 
-use crate::Tuning;
 use crate::mailbox::{Alarm, DiskError, Mailbox};
+use crate::tuning::Tuning;
 use crossbeam_channel::{RecvTimeoutError, Sender};
 use std::io;
 use std::path::{Path, PathBuf};

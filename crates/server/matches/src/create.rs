@@ -19,7 +19,6 @@ use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase};
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, PassGeneration, Seat, SeatSet, frame};
 use ironfield_server_membership::{Stage, View};
-use ironfield_server_net::clock;
 use ironfield_server_rpc::leader::{AtCore, AtLeader, CoreResult, status_in, unexpected};
 use ironfield_server_rpc::{Error, Result, Rpc};
 use serde::{Deserialize, Serialize};
@@ -114,8 +113,7 @@ impl Matches {
         let demand = Demand::Match { seats: wanted.spec.seats, turn_hz: wanted.spec.turn_hz };
 
         let mut admission = Admission { demand, decided: BTreeMap::new() };
-        let (mut creation, mut step) =
-            Creation::begin(wanted, &known, near, clock::now(), &mut rng);
+        let (mut creation, mut step) = Creation::begin(wanted, &known, near, self.now(), &mut rng);
         // The cause of the latest refusal, if it did not come from a core. It tells a caller more.
         let mut failure = None;
         loop {
@@ -149,13 +147,13 @@ impl Matches {
                 && let Err(no_room) = admission.in_cell(self, cells[0]).await
             {
                 failure = Some(no_room);
-                step = creation.on_answer(Err(Refusal::Full), clock::now());
+                step = creation.on_answer(Err(Refusal::Full), self.now());
                 continue;
             }
             if matches!(call, Call::Clear(..))
                 && self.call_cell(cells[0], &EnsureUpgraded).await.is_err()
             {
-                step = creation.on_answer(Err(Refusal::Unavailable), clock::now());
+                step = creation.on_answer(Err(Refusal::Unavailable), self.now());
                 continue;
             }
             let request = Deliver { to, call };
@@ -165,7 +163,7 @@ impl Matches {
                 answer => answer.as_ref().err().cloned(),
             });
             let answers = answers.into_iter().map(|it| it.unwrap_or(Err(Refusal::Unavailable)));
-            step = creation.on_answers(answers.collect(), clock::now());
+            step = creation.on_answers(answers.collect(), self.now());
         }
     }
 

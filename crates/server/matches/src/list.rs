@@ -11,7 +11,8 @@ use ironfield_server_rpc::roll_call::KnownHosts;
 use ironfield_server_rpc::{Error, Result, Rpc};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 const PAGE_DEFAULT: usize = 100;
 const PAGE_MAX: usize = 1000;

@@ -142,7 +142,7 @@ impl Matches {
 
     /// Fails unless the match takes spectators. Its leader is asked only if that is not known here.
     async fn watchable(&self, id: MatchId) -> Result<Watchable> {
-        let (asked_at, view, cell) = (clock::now(), self.membership.view(), self.cell_to_read(id));
+        let (asked_at, view, cell) = (self.now(), self.membership.view(), self.cell_to_read(id));
         if let Some(watchable) = self.live_matches.lock().unwrap().get(asked_at, &view, id) {
             return Ok(watchable);
         }

@@ -148,7 +148,7 @@ impl Pieces {
 pub async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    tokio::task::spawn_blocking(work).await.map_err(Error::unavailable)?
+    ironfield_server_archive::on_blocking_thread(work).await.map_err(Error::unavailable)?
 }
 
 fn refused(error: impl Into<StreamError>) -> Error {

@@ -15,7 +15,8 @@ use ironfield_server_rpc::transfer::Transfer;
 use ironfield_server_rpc::{Error, Result, Rpc};
 use serde::{Deserialize, Serialize};
 use std::io::Read;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -51,7 +52,7 @@ impl Matches {
         }
         let waiter = Waiter::default();
         let whole = waiter.guard(blob.reader());
-        let reader = tokio::task::spawn_blocking(move || {
+        let reader = ironfield_server_archive::on_blocking_thread(move || {
             // The new file's own checksum must not vouch for damaged bytes.
             stream::check_sum(whole, blob.size())?;
             rewrite(&blob, codec, result)
@@ -111,6 +112,7 @@ impl Transfer for Download {
         };
         let (archive, began) = (&node.host()?.archive, Instant::now());
         let failure = tokio::select! {
+            biased;
             stored = archive.store().get(name) => match stored {
                 Ok(Lookup::Found(file)) => return Ok(Some(file)),
                 other => other.err(),

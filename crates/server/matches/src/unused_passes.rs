@@ -11,12 +11,7 @@ impl Matches {
     pub(crate) async fn keep_releasing_passes(&self) {
         loop {
             tokio::time::sleep(CHECK_PASSES_EVERY).await;
-            let next = self
-                .reservations
-                .lock()
-                .unwrap()
-                .passes
-                .next_to_check(ironfield_server_net::clock::now());
+            let next = self.reservations.lock().unwrap().passes.next_to_check(self.now());
             let Some(id) = next else { continue };
             let status = self.status_unless_gone(id).await;
             if status.is_ok_and(|it| it.is_none_or(|status| status.room.phase.is_over())) {

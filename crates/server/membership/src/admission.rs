@@ -6,7 +6,8 @@
 
 use crate::{Entry, Membership, Rejection, View, lock};
 use ironfield_protocol::{Identity, NodeId};
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// How long a clash is reported after the rejected process last tried. It tries several times a
 /// second.

@@ -41,6 +41,11 @@ impl Membership {
         });
     }
 
+    /// Writes that copy once, and blocks meanwhile.
+    pub fn save(&self, data: &Path) -> std::io::Result<()> {
+        save(&data.join(FILE), &encode(&Saved::of(&self.view())))
+    }
+
     /// Rewrites the copy in the data directory `data` after each change. Never returns.
     pub async fn keep_saved(self, data: PathBuf) {
         let (mut changes, mut on_disk) = (self.subscribe(), String::new());

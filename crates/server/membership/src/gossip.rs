@@ -14,7 +14,8 @@ use ironfield_protocol::{Identity, NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// How often a node checks whether it has something new to say.
 const TICK: Duration = Duration::from_millis(200);
@@ -100,6 +101,7 @@ impl Membership {
         tick.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             tokio::select! {
+                biased;
                 Some(id) = exchanges.next() => { awaited.remove(&id); continue }
                 _ = tick.tick() => {}
             }

@@ -85,7 +85,7 @@ impl Membership {
         newest: Format,
         has_registry: bool,
     ) -> Membership {
-        let run = RunId(getrandom::u64().expect("the system gives random numbers"));
+        let run = RunId(fastrand::u64(..));
         let (info, version) = (me.clone(), ironfield_core_membership::entry::NEWCOMER);
         let entry =
             Entry { info, cluster, founding, run, version, has_registry, ..Entry::default() };

@@ -7,7 +7,8 @@ use crate::{Load, Status, lock};
 use ironfield_protocol::{NodeId, NodeInfo};
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// How long an address is suspected after a call to it has failed, unless another succeeds.
 const SUSPECT_FOR: Duration = Duration::from_secs(10);

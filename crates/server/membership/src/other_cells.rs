@@ -5,7 +5,8 @@ use crate::{Member, Membership, lock};
 use ironfield_protocol::CellId;
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 const FRESH_FOR: Duration = Duration::from_secs(10);
 

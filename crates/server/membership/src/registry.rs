@@ -20,7 +20,8 @@ use anyhow::{Context, Result, ensure};
 use ironfield_protocol::{CellId, NodeId};
 use published::Published;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 const CELLS: &str = "/ironfield/cells/";
 const ROSTER: &str = "/ironfield/cells/roster";

@@ -8,7 +8,7 @@ use crate::peers::Peers;
 use ironfield_protocol::api::ProblemCode;
 use ironfield_protocol::{CellId, Identity};
 use ironfield_server_membership::Liveness;
-use std::time::Instant;
+use tokio::time::Instant;
 
 impl Peers {
     /// Calls any host of `cell` that answers, other than this node.

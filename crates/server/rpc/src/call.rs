@@ -20,7 +20,8 @@ use bytes::Bytes;
 use ironfield_protocol::format::Format;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// How long a request may wait for a leader. A failover takes at most 2 s, and a second one may
 /// follow the first.

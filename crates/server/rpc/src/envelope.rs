@@ -9,6 +9,7 @@ use crate::peer_client::Target;
 use crate::peers::Peers;
 use anyhow::Context;
 use axum::extract::Request;
+use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -16,7 +17,6 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use ironfield_protocol::NodeInfo;
 use ironfield_protocol::format::Format;
-use ironfield_server_archive::on_runtime;
 use ironfield_server_membership::{Entry, Rejection};
 use ironfield_server_net::Traffic;
 use serde::Serialize;
@@ -77,12 +77,15 @@ impl Peers {
             tokio::time::sleep(Duration::from_secs(1)).await;
             anyhow::bail!("timed out");
         }
-        let client = self.peer_client.get(&self.keys, to.connect_timeout())?;
-        let request = client.post(format!("{}{path}", to.url));
+        let request = Request::post(format!("{}{path}", to.url));
         let request = match (self.tls, to.url.starts_with("https://")) {
             (true, true) => request,
             (true, false) => anyhow::bail!("a node without --plaintext calls only https://"),
-            (false, _) => request.bearer_auth(self.keys.peer_key()),
+            (false, _) => {
+                let mut secret = HeaderValue::try_from(format!("Bearer {}", self.keys.peer_key()))?;
+                secret.set_sensitive(true);
+                request.header(AUTHORIZATION, secret)
+            }
         };
         let request =
             request.header(FROM, encode(self.membership.view().me())).header(TO, encode(&to.meant));
@@ -91,7 +94,7 @@ impl Peers {
             Err(_) => request,
         };
         let response =
-            on_runtime(&self.main, || request.body(body).timeout(timeout).send()).await?;
+            self.network.send(request.body(body)?, to.connect_timeout(), timeout).await?;
         if response.status() == StatusCode::MISDIRECTED_REQUEST {
             let rejection: Rejection = decode(response.headers(), REJECTION)?;
             self.membership.on_rejected(&rejection);

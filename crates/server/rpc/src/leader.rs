@@ -10,7 +10,8 @@ use ironfield_protocol::api::{MatchStatus, ProblemCode};
 use ironfield_protocol::{MatchId, NodeId, NodeInfo, frame};
 use ironfield_server_membership::Stage;
 use serde::{Deserialize, Serialize};
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 

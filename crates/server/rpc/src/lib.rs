@@ -24,6 +24,7 @@ mod reach;
 pub mod resolver;
 pub mod resource;
 pub mod roll_call;
+pub mod surroundings;
 pub mod transfer;
 mod wanted_cells;
 

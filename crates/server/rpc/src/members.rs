@@ -159,6 +159,7 @@ async fn keep_looking_up<F: Future>(
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
+            biased;
             Some(cell) = lookups.next() => {
                 asked.remove(&cell);
             }

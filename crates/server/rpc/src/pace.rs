@@ -8,8 +8,8 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 /// How long a key's requests may run in one round before its new ones wait.
 const SLICE_US: u64 = 2000;

@@ -1,11 +1,16 @@
 //! The HTTP/2 connections to other nodes.
 
 use crate::resolver::Resolver;
+use crate::surroundings::Network;
+use axum::http::Request;
+use futures_util::future::BoxFuture;
 use ironfield_protocol::Identity;
+use ironfield_server_archive::on_runtime;
 use ironfield_server_net::Keys;
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::Duration;
+use tokio::runtime::Handle;
 
 /// A node offers this ALPN protocol beside `h2`. It is never chosen.
 pub const NODE_PROTOCOL: &[u8] = b"ironfield-node";
@@ -49,14 +54,27 @@ impl Target {
 
 /// The pools of connections to other nodes, one for each limit on connecting. A pool is replaced
 /// when the keys change.
-#[derive(Default)]
 pub struct PeerClient {
+    keys: Keys,
+    /// The runtime that owns the connections.
+    runtime: Handle,
     pools: Mutex<BTreeMap<Duration, (u64, reqwest::Client)>>,
     resolver: Resolver,
 }
 
 impl PeerClient {
-    pub fn get(&self, keys: &Keys, connect_timeout: Duration) -> reqwest::Result<reqwest::Client> {
+    /// Call it on the API's main runtime.
+    pub fn new(keys: Keys) -> PeerClient {
+        PeerClient {
+            keys,
+            runtime: Handle::current(),
+            pools: Mutex::default(),
+            resolver: Resolver::default(),
+        }
+    }
+
+    fn get(&self, connect_timeout: Duration) -> reqwest::Result<reqwest::Client> {
+        let keys = &self.keys;
         let (mut made, version) = (self.pools.lock().unwrap(), keys.version());
         if let Some((_, client)) =
             made.get(&connect_timeout).filter(|(made_for, _)| *made_for == version)
@@ -81,6 +99,22 @@ impl PeerClient {
     }
 }
 
+impl Network for PeerClient {
+    fn send(
+        &self,
+        request: Request<reqwest::Body>,
+        connect_timeout: Duration,
+        timeout: Duration,
+    ) -> BoxFuture<'_, anyhow::Result<reqwest::Response>> {
+        Box::pin(async move {
+            let (client, mut request) =
+                (self.get(connect_timeout)?, reqwest::Request::try_from(request)?);
+            *request.timeout_mut() = Some(timeout);
+            Ok(on_runtime(&self.runtime, || client.execute(request)).await?)
+        })
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -89,11 +123,11 @@ mod tests {
     #[tokio::test]
     async fn each_call_gets_its_own_time_to_connect() {
         let dir = tempfile::tempdir().unwrap();
-        let (keys, pools) = (Keys::generate(dir.path(), &[]).unwrap(), PeerClient::default());
+        let pools = PeerClient::new(Keys::generate(dir.path(), &[]).unwrap());
         let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("https://{}", silent.local_addr().unwrap());
         for allowed in [50, 1500].map(Duration::from_millis) {
-            let (client, began) = (pools.get(&keys, allowed).unwrap(), Instant::now());
+            let (client, began) = (pools.get(allowed).unwrap(), Instant::now());
             assert!(client.get(&url).send().await.unwrap_err().is_timeout());
             assert!(began.elapsed() >= allowed);
         }

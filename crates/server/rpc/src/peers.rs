@@ -3,18 +3,18 @@
 use crate::error::{Error, Result};
 use crate::key_shares::Limits;
 use crate::leader_cache::Leaders;
-use crate::peer_client::PeerClient;
+use crate::surroundings::{LocalEdge, Network};
 use crate::wanted_cells::WantedCells;
-use ironfield_protocol::NodeInfo;
 use ironfield_protocol::api::NodeVersion;
+use ironfield_protocol::{NodeInfo, Time};
 use ironfield_server_archive::{Archive, Pacer};
 use ironfield_server_membership::{Membership, Registry, Status};
 use ironfield_server_net::{Faults, Keys};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 
 /// The parts of a host or gateway process that every layer needs.
 pub struct Process {
@@ -26,7 +26,8 @@ pub struct Process {
     pub faults: Faults,
     pub registry: Registry,
     pub membership: Membership,
-    pub edge: Arc<ironfield_server_edge::Handle>,
+    pub edge: Arc<dyn LocalEdge>,
+    pub network: Box<dyn Network>,
     /// A folder for the unnamed temporary files that hold large replays in transit.
     pub scratch: PathBuf,
     /// The runtime of the thread that serves passes and searches.
@@ -52,11 +53,8 @@ pub struct Peers {
     pub leaders: Leaders,
     pub wanted_cells: WantedCells,
     pub limits: Limits,
-    pub(crate) peer_client: PeerClient,
     /// Limits the rate at which recorded turns reach this host's core.
     pub(crate) preloading: Pacer,
-    /// The runtime that owns the connections to other nodes.
-    pub(crate) main: Handle,
 }
 
 impl std::ops::Deref for Peers {
@@ -68,7 +66,6 @@ impl std::ops::Deref for Peers {
 }
 
 impl Peers {
-    /// Call it on the API's main runtime.
     pub fn new(process: Process) -> Peers {
         Peers {
             info: process.membership.me().clone(),
@@ -78,10 +75,13 @@ impl Peers {
             leaders: Default::default(),
             wanted_cells: Default::default(),
             limits: Default::default(),
-            peer_client: Default::default(),
             preloading: Default::default(),
-            main: Handle::current(),
         }
+    }
+
+    /// The time for the cores that this node's API drives.
+    pub fn now(&self) -> Time {
+        Time::ZERO + self.started.elapsed()
     }
 
     pub fn host(&self) -> Result<&Host> {

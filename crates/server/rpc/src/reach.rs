@@ -48,6 +48,7 @@ impl Peers {
         }
         let urls = self.entry_points_of(cell);
         tokio::select! {
+            biased;
             first = timeout(REACH_TIMEOUT, self.probe(cell, &urls)) => match first {
                 Ok(Some(_)) => return Ok(()),
                 _ => self.note_silence(&urls),

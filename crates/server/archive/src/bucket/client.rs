@@ -6,21 +6,27 @@ use super::transport::{Connector, Transport};
 use crate::Result;
 use anyhow::{Context, bail};
 use ironfield_server_net::Keys;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::ReqwestConnector;
+use object_store::multipart::MultipartStore;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ClientOptions, RetryConfig};
+use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub type Client = PrefixStore<AmazonS3>;
+/// All that the archive asks of a store.
+pub trait Objects: ObjectStore + MultipartStore {}
+
+impl<T: ObjectStore + MultipartStore> Objects for T {}
+
+pub type Client = Arc<dyn Objects>;
 
 pub struct Clients {
     /// It soon gives up, since writes are retried anyway, and a download should fail while someone still waits.
     pub objects: Client,
     /// It retries however long a request has taken, since one failed part would waste all that came before it.
     pub parts: Client,
-    pub rules: Rules,
+    pub rules: Option<Rules>,
     /// The service that they reach, or nothing for Amazon's.
     pub endpoint: String,
 }
@@ -59,8 +65,9 @@ pub fn clients(url: &str, keys: Option<&Keys>) -> Result<Clients> {
     let backoff = BackoffConfig { init_backoff: Duration::from_millis(500), ..Default::default() };
     let patiently = RetryConfig { max_retries: 5, retry_timeout: Duration::MAX, backoff };
     let parts = s3.with_credentials(credentials.clone()).with_retry(patiently).build()?;
-    let rules = Rules::of(objects.clone());
-    let [objects, parts] = [objects, parts].map(|it| PrefixStore::new(it, prefix));
+    let rules = Some(Rules::of(objects.clone()));
+    let [objects, parts] =
+        [objects, parts].map(|it| Arc::new(PrefixStore::new(it, prefix)) as Client);
     Ok(Clients { objects, parts, rules, endpoint })
 }
 

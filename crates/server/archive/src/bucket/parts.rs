@@ -8,7 +8,6 @@ use super::{Bucket, unless_missing};
 use crate::{Result, Source, streaming};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ironfield_server_net::clock;
-use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};

@@ -5,7 +5,6 @@ use crate::Result;
 use anyhow::{Context, bail};
 use futures_util::future::join_all;
 use object_store::Error::{AlreadyExists, NotModified, Precondition};
-use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use std::sync::atomic::Ordering;

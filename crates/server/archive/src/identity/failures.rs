@@ -4,7 +4,8 @@ use super::MARK_TIMEOUT;
 use crate::bucket::cause_of;
 use crate::{Archive, Result};
 use anyhow::anyhow;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 const LOG_EVERY: Duration = Duration::from_secs(60);
 

@@ -86,6 +86,7 @@ impl Archive {
             }
             self.index.served.send_replace(searches);
             tokio::select! {
+                biased;
                 () = self.index.wake.notified() => {}
                 _ = news.changed() => {}
                 () = sleep(REVIEW_EVERY) => {}
@@ -181,7 +182,7 @@ impl Archive {
             let (mut cursor, deadline) = (before.clone(), Instant::now() + REVIEW_EVERY);
             let is_short = backlog.values().flatten().all(|it| it.len() < PAGE_EVENTS);
             let (events, held_up) =
-                self.read_page(cell, backlog.clone(), &mut cursor, deadline.into()).await;
+                self.read_page(cell, backlog.clone(), &mut cursor, deadline).await;
             let is_read = backlog.iter().all(|((stream, _), unread)| {
                 unread.iter().flatten().all(|(number, _)| Some(number) < cursor.get(stream))
             });

@@ -61,6 +61,8 @@ pub fn run(node: &NodeArgs, host: Option<&ReplicaArgs>) -> Result<ExitCode> {
     // The first call raises the limit on descriptors. It is made here, before there is any thread
     // that would have to wait for it.
     ironfield_server_net::Descriptors::shares();
+    // Processes and their streams of the feed are named by numbers from this thread's generator.
+    fastrand::seed(getrandom::u64().map_err(anyhow::Error::msg)?);
     let runtime = runtime()?;
     let result = runtime.block_on(serve_or_wait(node, host));
     runtime.shutdown_timeout(Duration::from_secs(1));
@@ -198,6 +200,7 @@ async fn serve(
     let process = Process {
         build: crate::BUILD,
         tls,
+        network: Box::new(ironfield_server_api::PeerClient::new(keys.clone())),
         keys,
         faults,
         registry,
@@ -209,13 +212,12 @@ async fn serve(
     };
     let config = ironfield_server_api::Config {
         process,
-        listener,
         metrics,
         admits_all: args.admit_all,
         cores: args.cores(),
         host: host_config,
     };
-    let node = ironfield_server_api::start(config)?;
+    let node = ironfield_server_api::start(config, listener)?;
     lower_priority();
     tracing::info!(id = %args.id, cell = %args.cell, %cluster, api = %args.api, tls, %format_in_use, "started");
 

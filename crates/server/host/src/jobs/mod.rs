@@ -13,11 +13,11 @@ mod writer;
 
 pub use scrub::Scrubbed;
 
-use crate::Tuning;
 use crate::archive::{
     ArchiveJob, Archiver, EvidenceJob, Question, Receipt, SealsJob, SnapshotJob, WitnessJob,
 };
 use crate::mailbox::{Caller, Download, Mailbox, Message};
+use crate::tuning::Tuning;
 use budget::Class;
 use bytes::Bytes;
 use crossbeam_channel::Sender;

@@ -32,6 +32,11 @@ pub struct Scrubbed {
 }
 
 impl Scrubbed {
+    /// For a host that has no files.
+    pub fn complete() -> Scrubbed {
+        Scrubbed { is_complete: Arc::new(true.into()), watch: Watch::default() }
+    }
+
     pub fn get(&self) -> bool {
         self.is_complete.load(Ordering::Acquire) && self.watch.is_overdue() != Some(true)
     }

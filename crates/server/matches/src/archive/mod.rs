@@ -15,7 +15,7 @@ use ironfield_core_host::{Call, Refusal, SaveCall};
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::{MatchStatus, ProblemCode};
 use ironfield_server_archive::{Blob, Lookup, Part};
-use std::time::Instant;
+use tokio::time::Instant;
 
 impl Matches {
     /// Finds a match's replay or status in the archive, or fails with `otherwise`. "Not found" is final for a

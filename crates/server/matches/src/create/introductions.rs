@@ -7,7 +7,8 @@ use futures_util::{StreamExt, stream};
 use ironfield_core_host::{Call, KeyRequest, OtherKeys, Recipient, Reply};
 use ironfield_protocol::CellId;
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// How soon a new cell is noticed.
 const CHECK_EVERY: Duration = Duration::from_millis(250);

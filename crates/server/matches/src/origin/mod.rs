@@ -44,7 +44,7 @@ impl Matches {
     /// Calls the core, and starts whatever it then wants done.
     fn drive_origin<T>(self: &Arc<Matches>, call: impl FnOnce(&mut State, Time) -> T) -> T {
         let mut state = self.origin.state.lock().unwrap();
-        let outcome = call(&mut state, clock::now());
+        let outcome = call(&mut state, self.now());
         self.start_effects(&mut state);
         outcome
     }

@@ -12,7 +12,8 @@ use ironfield_server_rpc::resource::Resource;
 use ironfield_server_rpc::{Error, Result, Rpc};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// A page that has events ends with the batch that takes it past this time.
 const PAGE_TIME: Duration = Duration::from_secs(15);
@@ -109,7 +110,7 @@ impl Rpc for ReadResults {
                 must_list = held_up.is_err() || Instant::now() >= until;
                 if !must_list {
                     drop(slot);
-                    tokio::time::timeout_at(until.into(), news.changed()).await.ok();
+                    tokio::time::timeout_at(until, news.changed()).await.ok();
                     slot = node.limits.take(Resource::Survey).await?;
                     (deadline, has_listed) = (Instant::now() + PAGE_TIME, false);
                     continue;

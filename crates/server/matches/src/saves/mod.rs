@@ -12,7 +12,8 @@ use ironfield_protocol::{MatchId, TurnNumber};
 use ironfield_server_rpc::leader::{AtLeader, status_in};
 use ironfield_server_rpc::{Error, Result};
 use rpcs::ListForks;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 const ASK_EVERY: Duration = Duration::from_millis(50);
 

@@ -1,0 +1,268 @@
+//! The cell's machines, the links between their cores, and the faults.
+
+use crate::clients::{self, History};
+use crate::host::{Disk, Host};
+use ironfield_core_host::{Block, Input};
+use ironfield_protocol::{CellId, NodeId, Time, frame};
+use ironfield_server_net::{Keys, clock};
+use object_store::memory::InMemory;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+pub const HOSTS: [NodeId; 5] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
+
+/// How often each core runs, which is also how long its frames take to reach a peer.
+const STEP: Duration = ms(5);
+const REDIAL_EVERY: Duration = ms(200);
+const STORM_LASTS: Duration = ms(90_000);
+
+pub const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// One process, from its start to its end.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Run {
+    pub node: NodeId,
+    number: u64,
+}
+
+pub type Tally = BTreeMap<&'static str, u64>;
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Outcome {
+    pub violation: Option<String>,
+    pub tally: Tally,
+}
+
+#[derive(Default)]
+pub struct Cell {
+    pub hosts: BTreeMap<NodeId, Host>,
+    /// The disks of the hosts that are down. That of a removed host is gone.
+    pub stopped: BTreeMap<NodeId, Disk>,
+    /// These hosts reach each other and the store, but no other host.
+    pub cut_off: BTreeSet<NodeId>,
+    /// Each connection between cores, from the host that dialled it.
+    links: BTreeSet<(NodeId, NodeId)>,
+    exported: Vec<Vec<Block>>,
+    pub objects: Arc<InMemory>,
+    pub is_store_down: bool,
+    /// Whether calls are being delayed, dropped and repeated.
+    pub is_stormy: bool,
+    /// How many times a host has stopped or started, or the partition has changed.
+    pub changes: u64,
+    pub history: History,
+    outcome: Outcome,
+}
+
+impl Cell {
+    pub fn is_running(&self, run: Run) -> bool {
+        self.hosts.get(&run.node).is_some_and(|it| it.run == run)
+    }
+
+    pub fn reaches(&self, from: Run, to: NodeId) -> bool {
+        let are_together = self.cut_off.contains(&from.node) == self.cut_off.contains(&to);
+        self.is_running(from) && self.hosts.contains_key(&to) && are_together
+    }
+
+    pub fn stop(&mut self, id: NodeId, now: Time) {
+        let Some(host) = self.hosts.remove(&id) else { return };
+        self.stopped.insert(id, host.crash());
+        self.changes += 1;
+        self.tend_links(now);
+    }
+
+    /// Closes the connections that have lost their path, and opens those that both ends' memberships admit.
+    fn tend_links(&mut self, now: Time) {
+        for (from, to) in
+            HOSTS.into_iter().flat_map(|from| HOSTS.map(|to| (from, to))).filter(|it| it.0 != it.1)
+        {
+            let dialler = self
+                .hosts
+                .get(&from)
+                .filter(|it| self.reaches(it.run, to))
+                .map(|it| &it.membership);
+            let dialler = dialler
+                .filter(|it| it.view().hosts_to_dial(CellId(0)).iter().any(|host| host.id == to));
+            match (dialler, self.links.contains(&(from, to))) {
+                (Some(dialler), false) => {
+                    let (other, view) = (&self.hosts[&to].membership, dialler.view());
+                    let meant = view.identity_of(CellId(0), Some(to));
+                    let admitted = other
+                        .admit_caller(view.me(), meant)
+                        .inspect_err(|why| dialler.on_rejected(why));
+                    if admitted.is_ok() && dialler.admit_callee(other.view().me(), meant).is_ok() {
+                        dialler.update(|view| view.on_connected(to));
+                        other.update(|view| view.on_connected(from));
+                        self.links.insert((from, to));
+                    }
+                }
+                (None, true) => {
+                    self.links.remove(&(from, to));
+                    for (end, other) in [(from, to), (to, from)] {
+                        self.hosts
+                            .get(&end)
+                            .inspect(|it| it.membership.update(|view| view.on_disconnected(other)));
+                    }
+                    self.hosts
+                        .get_mut(&to)
+                        .into_iter()
+                        .for_each(|it| it.core.handle(now, Input::PeerClosed(from)));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn step(&mut self, now: Time, unix: Duration) {
+        let mut sent = Vec::new();
+        for (&from, host) in &mut self.hosts {
+            sent.extend(
+                host.step(now, unix, &mut self.exported)
+                    .into_iter()
+                    .map(|(to, frames)| (from, to, frames)),
+            );
+        }
+        for (from, to, frames) in sent.into_iter().filter(|it| self.links.contains(&(it.0, it.1))) {
+            let core = &mut self.hosts.get_mut(&to).unwrap().core;
+            frame::each(&frames)
+                .for_each(|frame| core.handle(now, Input::Peer { from, frame: frame.unwrap() }));
+        }
+    }
+}
+
+/// A handle on the cell, which all the simulation's tasks share.
+#[derive(Clone)]
+pub struct World {
+    cell: Arc<Mutex<Cell>>,
+    pub keys: Keys,
+    began: Instant,
+}
+
+impl World {
+    pub fn lock(&self) -> MutexGuard<'_, Cell> {
+        self.cell.lock().unwrap()
+    }
+
+    pub fn now(&self) -> Time {
+        Time::ZERO + self.began.elapsed()
+    }
+
+    pub fn note(&self, what: impl std::fmt::Display) {
+        tracing::info!("at {:?}: {what}", self.began.elapsed());
+    }
+
+    pub fn count(&self, what: &'static str) {
+        *self.lock().outcome.tally.entry(what).or_default() += 1;
+    }
+
+    pub fn expect(&self, holds: bool, otherwise: impl FnOnce() -> String) {
+        if !holds {
+            let what = format!("at {:?}: {}", self.began.elapsed(), otherwise());
+            self.note(format_args!("VIOLATION {what}"));
+            self.lock().outcome.violation.get_or_insert(what);
+        }
+    }
+
+    fn start(&self, node: NodeId) {
+        let mut cell = self.lock();
+        let Some(disk) = cell.stopped.remove(&node) else { return };
+        self.note(format_args!("host {node} starts"));
+        cell.changes += 1;
+        let host =
+            Host::start(self, Run { node, number: cell.changes }, &self.keys, disk, self.now());
+        cell.hosts.insert(node, host);
+    }
+
+    fn cut_off(&self, hosts: BTreeSet<NodeId>) {
+        self.note(format_args!("hosts {hosts:?} are cut off"));
+        let mut cell = self.lock();
+        (cell.cut_off, cell.changes) = (hosts, cell.changes + 1);
+        cell.tend_links(self.now());
+    }
+
+    async fn run_cores(self) {
+        let (unix_at_start, mut redial_at) =
+            (Duration::from_secs(clock::unix_s() / 3600 * 3600), Time::ZERO);
+        loop {
+            sleep(STEP).await;
+            let (now, mut ousted) = (self.now(), Vec::new());
+            let mut cell = self.lock();
+            cell.step(now, unix_at_start + (now - Time::ZERO));
+            if now >= redial_at {
+                redial_at = now + REDIAL_EVERY;
+                cell.tend_links(now);
+                ousted.extend(
+                    cell.hosts.iter().filter_map(|(&id, it)| Some((id, it.membership.ousted()?))),
+                );
+            }
+            drop(cell);
+            for (id, why) in ousted {
+                let is_removed = matches!(why, ironfield_server_membership::Ousted::Removed(_));
+                self.expect(is_removed, || format!("host {id} has stopped: {why}"));
+                clients::on_removed(&self, id);
+            }
+        }
+    }
+
+    /// Injects one fault at a time. Two of these run side by side, so faults overlap.
+    async fn inject_faults(&self) {
+        while self.began.elapsed() < STORM_LASTS {
+            sleep(ms(fastrand::u64(2000..20_000))).await;
+            let (host, lasts) =
+                (any_host(), ms(fastrand::u64(..[2000, 20_000][fastrand::usize(..2)])));
+            match fastrand::u8(..5) {
+                0..3 => {
+                    self.note(format_args!("host {host} crashes"));
+                    self.count("crashes");
+                    self.lock().stop(host, self.now());
+                    sleep(lasts).await;
+                    self.start(host);
+                }
+                3 => {
+                    self.count("partitions");
+                    self.cut_off([host, if fastrand::bool() { host } else { any_host() }].into());
+                    sleep(lasts).await;
+                    self.cut_off([].into());
+                }
+                _ => {
+                    self.note("the store is down");
+                    self.count("outages of the store");
+                    self.lock().is_store_down = true;
+                    sleep(lasts).await;
+                    self.lock().is_store_down = false;
+                }
+            }
+        }
+    }
+}
+
+pub fn any_host() -> NodeId {
+    HOSTS[fastrand::usize(..HOSTS.len())]
+}
+
+/// Plays one seed: a calm start, a storm, and then a calm in which the cell must become whole again.
+pub async fn play() -> Outcome {
+    let folder = tempfile::tempdir().unwrap();
+    let keys = Keys::generate(folder.path(), &[]).unwrap();
+    let world = World { cell: Arc::default(), keys, began: Instant::now() };
+    for host in HOSTS {
+        world.lock().stopped.insert(host, Disk::default());
+        world.start(host);
+    }
+    tokio::spawn(world.clone().run_cores());
+    clients::await_health(&world).await;
+
+    world.lock().is_stormy = true;
+    let users = clients::start(&world);
+    tokio::join!(world.inject_faults(), world.inject_faults());
+    drop(users);
+    world.lock().is_stormy = false;
+
+    clients::await_health(&world).await;
+    clients::check_every_match(&world).await;
+    // The hosts refer back to the world, so they are dropped here.
+    std::mem::take(&mut *world.lock()).outcome
+}
