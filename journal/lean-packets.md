@@ -47,6 +47,19 @@ fallback in either direction. Since it is in every header, the client can also w
 A packet with no offset is useless if the one before it is lost. But on a path with no repeats its turn could not be played anyway, and the repair carries both. A test compares the
 wait with version 1's at five round trips.
 
+## What it costs the server
+
+The example `turn_cost` sends turns to thousands of clients with cold caches and no sockets. These are nanoseconds for each turn sent, in alternate runs on a busy machine, where the kernel takes about 5,000 more.
+
+| Turn, bytes | Before | After |
+|---|---|---|
+| 21 | 747, 510, 587 | 689, 592, 549 |
+| 50 | 759, 638, 633 | 867, 606, 568 |
+| 120 | 505, 657, 638 | 718, 1,009, 865 |
+| 1,450 | 2,280, 2,416, 2,499 | 2,543, 2,413, 2,366 |
+
+Only the longest lean packets cost measurably more.
+
 ## What is left
 
 28 of a turn's 59 bytes are IP and UDP, and 21 are the turn. The tag is 8 of the other 10. NIST allows 4 bytes only after a careful analysis, and we did not try that.

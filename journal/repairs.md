@@ -60,3 +60,18 @@ A large turn is now also duplicated on a new path, where a small one is repeated
 
 The last path shuffles each packet among three turns, and nothing gained there. Shuffled packets count as lost, and shrink the congestion window: when losses never shrank it, p99 was 109 ms.
 We kept the window's rule, since a path that polices its rate shows no queue either. Undoing a cut that proves needless was not tried.
+
+## On real processes
+
+`scripts/wire udp --path internet --loss 1` compared a debug build of 41de4a4f, which also has lean turns, with a release of fd37aaa1. The machine was very busy with other work. Every run is shown.
+
+| Work | Build | Bytes for a player's turn | Command p99, ms | Smooth minutes | Breaches of promises |
+|---|---|---|---|---|---|
+| 15 matches of real commands, for 120 s | fd37aaa1 | 255.8 | 216 | 96.9% | 1 |
+| | New | 125.1 | 216 | 96.3% | 0 |
+| 160 seats at 30 Hz, for 15 or 20 s | fd37aaa1 | 3,686, 3,856 | 223, 188 | 88%, 99% | 2, 4 |
+| | New | 2,703, 2,887, 3,106 | 170, 170, 142 | 94%, 97%, 100% | **3**, 0, 0 |
+
+The first pair differs by one rough minute. fd37aaa1's bots also played on the new servers at 1% loss, with no breach.
+
+A trace of the second large run showed nine tenths of the duplicates being sent, but 12 to 25 ms after their turn. So the known issue stays open, for busy machines.
