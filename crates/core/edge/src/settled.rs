@@ -29,7 +29,8 @@ impl Edge {
         let until = self.conns.get(id).filter(is_idle).and_then(|conn| match &conn.state {
             ConnState::Admitted(client) if conn.has_heard(&self.advice) => {
                 let feed = &self.feeds[client.feed];
-                (wants_only_turns(now, client, feed) && self.is_live(now, feed))
+                let is_coming = self.is_fan_out_coming(client);
+                (wants_only_turns(now, client, feed, is_coming) && self.is_live(now, feed))
                     .then(|| conn.heard_at + player_silence_max(feed))
             }
             ConnState::Standby(standby) => standby.settled_until(conn.heard_at, self.settings.cell),
@@ -59,8 +60,20 @@ impl Edge {
     pub(crate) fn players_to_visit(&self, now: Time, key: FeedKey) -> Vec<ConnId> {
         let feed = &self.feeds[key];
         let (is_live, alive_after) = (self.is_live(now, feed), alive_after(feed.period()));
+        // A turn that is about to be written will do for an `Alive`.
+        if is_live && self.scheduler.has_fan_out(key) {
+            return Vec::new();
+        }
         let due = feed.seats.values().filter(|seat| !is_live || now - seat.wrote_at >= alive_after);
         due.filter_map(|seat| seat.player()).filter(|&id| self.conns.is_settled(id)).collect()
+    }
+
+    /// Whether it is a player that is keeping up, and whose room's newest turn is queued or held for the next.
+    pub(crate) fn is_fan_out_coming(&self, client: &Client) -> bool {
+        matches!(client.role, Role::Player(_))
+            && client.catching_up_since.is_none()
+            && (self.feeds[client.feed].held_since.is_some()
+                || self.scheduler.has_fan_out(client.feed))
     }
 
     /// Whether more of the feed's turns will come, from a host that is sound.
@@ -70,11 +83,11 @@ impl Edge {
     }
 }
 
-/// Whether it is a player that has every turn, and is owed nothing else.
-fn wants_only_turns(now: Time, client: &Client, feed: &Feed) -> bool {
+/// Whether it is a player that has every turn, or will have after a fan-out that `is_coming`, and is owed nothing else.
+fn wants_only_turns(now: Time, client: &Client, feed: &Feed, is_coming: bool) -> bool {
     let Role::Player(player) = &client.role else { return false };
     let is_withdrawn = |turn| feed.snapshot_lookups.is_withdrawn(turn, Some(player.seat));
-    client.cursor(feed) == Cursor::Turn(feed.head)
+    matches!(client.cursor(feed), Cursor::Turn(next) if next == feed.head || is_coming && next < feed.head)
         && client.catching_up_since.is_none()
         && client.waiting_since.is_none()
         && client.loaded_due <= now

@@ -321,6 +321,8 @@ impl Edge {
     /// Fails if a client has waited too long for something that the edge owes it. A client whose
     /// socket is full, or that has every turn which it may see, is not waiting for the edge.
     fn check_progress(&mut self, now: Time, id: ConnId) -> Result<(), Disconnect> {
+        let state = self.conns.get(id).map(|conn| &conn.state);
+        let is_next = matches!(state, Some(ConnState::Admitted(it)) if self.is_fan_out_coming(it));
         let Some(conn) = self.conns.get_mut(id) else { return Ok(()) };
         let ConnState::Admitted(client) = &mut conn.state else { return Ok(()) };
         let feed = &self.feeds[client.feed];
@@ -330,7 +332,7 @@ impl Edge {
             && client
                 .waiting_since
                 .is_some_and(|it| it < self.feeds[client.feed].snapshot_lookups.still_finding_at);
-        if has_all || is_on_its_way || conn.blocked_since.is_some() {
+        if has_all || is_next || is_on_its_way || conn.blocked_since.is_some() {
             client.waiting_since = None;
         } else if now - *client.waiting_since.get_or_insert(now) >= WAITING_FOR_MAX {
             return Err((CloseReason::Overloaded, "this edge has made no progress for the client"));

@@ -108,7 +108,7 @@ impl Edge {
             ConnState::Admitted(_) | ConnState::Standby(_) if conn.has_hung_up => Class::Resume,
             ConnState::Admitted(client) => client.role.read_class(),
             // What a standby brings is only a copy or a request for one, so it overtakes no turn.
-            ConnState::Standby(standby) if standby.is_a_players() => Class::Turn,
+            ConnState::Standby(standby) if standby.is_a_players() => Class::Guest,
             ConnState::Standby(_) => Class::Spectator,
             ConnState::Closing | ConnState::Lingering { .. } => Class::Replay,
         };
@@ -141,7 +141,7 @@ impl Edge {
         }
         loop {
             let Some((class, work)) = self.scheduler.pop(now) else {
-                self.pairing.note_slice(now, &self.scheduler);
+                self.pairing.note_slice(now, &self.scheduler, self.gate.len());
                 return None;
             };
             let task = match (class, work) {
@@ -152,7 +152,7 @@ impl Edge {
                 (_, Work::Close(conn)) => self.end_lingering(now, conn),
             };
             if task.is_some() {
-                let is_live = matches!(class, Class::Input | Class::Turn);
+                let is_live = matches!(class, Class::Input | Class::Turn | Class::Guest);
                 self.sheddable_since = (!is_live).then_some(now);
                 return task;
             }

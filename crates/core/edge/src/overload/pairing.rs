@@ -21,8 +21,11 @@ const WAIT_MAX: Duration = Duration::from_millis(60);
 /// It is behind too once every time slice has left turns unwritten for this long, however few.
 const FULL_FOR_MAX: Duration = Duration::from_millis(1000);
 
-/// The same while clients that are connecting are overdue. They have no turns at all, and get the time that pairs save.
+/// The same while a crowd of clients that are connecting is overdue. They have no turns at all, and get the time that pairs save.
 const CROWDED_FOR_MAX: Duration = Duration::from_millis(20);
+
+/// Fewer callers than this are no crowd. Their handshakes take about 20 ms together, which is less than pairs would cost.
+const CROWD_MIN: usize = 100;
 
 /// The most that one slice counts for. A thread that was stopped in it may have had time to spare.
 const SLICE_MAX: Duration = Duration::from_millis(20);
@@ -47,7 +50,7 @@ struct Backlog {
 }
 
 impl Pairing {
-    pub fn note_slice(&mut self, now: Time, scheduler: &Scheduler) {
+    pub fn note_slice(&mut self, now: Time, scheduler: &Scheduler, callers: usize) {
         let queued = scheduler.queued_turns();
         if queued.is_empty() {
             return self.backlog = None;
@@ -59,7 +62,7 @@ impl Pairing {
         if queued.start >= backlog.timed.0 {
             backlog.timed = (queued.end, backlog.age);
         }
-        let is_crowded = scheduler.is_overdue(now, Class::Resume);
+        let is_crowded = callers >= CROWD_MIN && scheduler.is_overdue(now, Class::Resume);
         let age_max = if is_crowded { CROWDED_FOR_MAX } else { FULL_FOR_MAX };
         if backlog.age >= age_max.min(backlog.timed.1 + WAIT_MAX) {
             self.fall_behind(now);
@@ -111,7 +114,7 @@ fn a_thread_is_behind_once_its_queue_is_long_and_not_while_it_is_short() {
             if slice >= queued_slices {
                 scheduler.pop_fan_out();
             }
-            pairing.note_slice(now, &scheduler);
+            pairing.note_slice(now, &scheduler, 0);
         }
         assert_eq!(pairing.until > Time::ZERO, is_behind);
     }

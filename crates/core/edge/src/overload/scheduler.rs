@@ -29,6 +29,10 @@ const SHARED_SLICE_EVERY: u64 = 4;
 /// With a sweep on top, it leaves 90 of the 250 ms of P10 (keeps the rate) for the client's path.
 pub const TURN_WAIT_MAX: Duration = Duration::from_millis(110);
 
+/// How long a player that is served through its standby may wait before it takes time from the edge's own
+/// players. It has lost a turn or two already, so this is less than they may wait.
+const GUEST_WAIT_MAX: Duration = Duration::from_millis(50);
+
 /// How long a client that is connecting may wait before it takes time from live turns. It must be
 /// well under the 250 ms after which a client dials another edge too. Otherwise every reconnect to
 /// a full edge makes two, which displace each other and keep the edges full.
@@ -45,6 +49,9 @@ pub enum Class {
     Input,
     /// Writing new turns and short notices to players.
     Turn,
+    /// Reading from and writing to players' standbys. When a machine dies, thousands of its players need
+    /// that at once, and the edge's own players should not feel it.
+    Guest,
     /// Accepting and closing connections, handshakes, and bringing players up to date.
     Resume,
     /// Writing new turns and short notices to spectators.
@@ -56,14 +63,15 @@ pub enum Class {
 }
 
 impl Class {
-    const ALL: [Class; 6] = {
+    const ALL: [Class; 7] = {
         use Class::*;
-        [Input, Turn, Resume, Spectator, Snapshot, Replay]
+        [Input, Turn, Guest, Resume, Spectator, Snapshot, Replay]
     };
 
     fn wait_max(self) -> Duration {
         match self {
             Class::Input | Class::Turn | Class::Spectator => TURN_WAIT_MAX,
+            Class::Guest => GUEST_WAIT_MAX,
             Class::Resume => RESUME_WAIT_MAX,
             Class::Snapshot | Class::Replay => CATCH_UP_WAIT_MAX,
         }
@@ -328,8 +336,11 @@ impl Scheduler {
             let first = if self.slice % SHARED_SLICE_EVERY == SHARED_SLICE_EVERY - 1 {
                 overdue.min_by_key(|&(it, _)| self.served_at[it as usize])
             } else {
-                // The class with the tightest promise has the most to lose.
-                overdue.min_by_key(|&(it, due)| (it.wait_max(), due))
+                // The class with the tightest promise has the most to lose. Guests do not count as tighter,
+                // or the players of one overloaded edge would take the time of the next.
+                overdue.min_by_key(|&(it, due)| {
+                    (it.wait_max().max(TURN_WAIT_MAX), it == Class::Guest, due)
+                })
             };
             if let Some((class, _)) = first {
                 return Some(class);

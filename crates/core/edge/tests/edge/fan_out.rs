@@ -148,3 +148,17 @@ fn a_player_that_floods_is_soon_read_only_through_the_scheduler() {
     rig.wait_ms(10);
     assert_eq!(rig.hosts[0].actions().len(), taken + 1);
 }
+
+/// The sweep finds them owed a turn, and silent for long enough to be due an `Alive`.
+#[test]
+fn players_stay_together_though_the_sweep_comes_while_their_turn_is_queued() {
+    let (mut rig, players) = settled::<4>(Settings::default());
+    rig.says(players[0], &ClientMessage::WantReceipts);
+    rig.save_empty(1);
+    for _ in 0..6 {
+        rig.now += Duration::from_millis(25);
+        rig.edge.tick(rig.now);
+    }
+    rig.wait_ms(5);
+    assert_eq!(players.map(|it| rig.clients[it].fanned_out), [3; 4]);
+}

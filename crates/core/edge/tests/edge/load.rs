@@ -225,17 +225,17 @@ fn a_thread_that_has_fallen_behind_writes_turns_in_pairs_for_a_while() {
 }
 
 #[test]
-fn a_thread_that_is_full_for_a_moment_writes_pairs_only_if_that_keeps_callers_waiting() {
-    for has_a_caller in [false, true] {
+fn a_thread_that_is_full_for_a_moment_writes_pairs_only_if_that_keeps_a_crowd_waiting() {
+    for (callers, is_a_crowd) in [(0, false), (99, false), (100, true)] {
         let mut rig = slow_rig();
         let players = [0, 1].map(|seat| rig.player(seat, 0));
         rig.wait_ms(50);
-        if has_a_caller {
+        for _ in 0..callers {
             let caller = rig.connect();
             rig.edge.readable(rig.now, ConnId(caller));
         }
         stay_full(&mut rig, 26);
-        assert_eq!(turns_held(&mut rig, players[0]) > 0, has_a_caller);
+        assert_eq!(turns_held(&mut rig, players[0]) > 0, is_a_crowd);
     }
 }
 
