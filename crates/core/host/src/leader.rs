@@ -366,8 +366,9 @@ impl Leading<'_> {
             {
                 command::put_record(&mut records, slot, |out| sequencer.close(now, unix_s, out));
                 led.collect_receipts(&mut receipts);
-                self.perform_room_effects(slot);
                 let load = &mut load_by_rate[usize::from(turn_hz)];
+                load.seats_on_tcp += led.subscribers.on_tcp.len() as u32;
+                self.perform_room_effects(slot);
                 load.rooms += 1;
                 load.seats += u32::from(hosted.room.spec().seats);
             }

@@ -12,7 +12,7 @@ use crate::timeline::note::{Lag, Note, SeatStall, StartSecond, Wait};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{SeatPing, ServerMessage, Stall};
 use ironfield_protocol::format::Needs;
-use ironfield_protocol::line::Sample;
+use ironfield_protocol::line::{Sample, Transport};
 use ironfield_protocol::smoothness::is_stall;
 use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{MatchSpec, Seat, TurnNumber, frame};
@@ -110,6 +110,10 @@ impl Leading<'_> {
         };
         let holder = led.subscribers.places[seat].holder;
         let Some(holder) = holder.filter(|it| it.feed == feed && !hosted.is_over()) else { return };
+        match sample.endpoint.transport {
+            Transport::Udp => led.subscribers.on_tcp.remove(seat),
+            _ => led.subscribers.on_tcp.insert(seat),
+        }
         let place = &mut led.subscribers.places[seat];
         let told_turns = sample.lag_turns;
         (place.round_trip_ms, place.lag_turns) = (sample.round_trip_ms, told_turns);

@@ -8,7 +8,7 @@ use ironfield_core_room::Room;
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::signal::SignalRate;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, ToEdge};
-use ironfield_protocol::{PassGeneration, PerSeat, Seat, TurnNumber};
+use ironfield_protocol::{PassGeneration, PerSeat, Seat, SeatSet, TurnNumber};
 use std::collections::BTreeMap;
 
 /// The feeds of one room, and the holders of its seats.
@@ -17,6 +17,8 @@ pub struct Subscribers {
     /// Each feed, with a number by which the sequencer can refer to it.
     pub(super) feeds: Vec<(Feed, u64)>,
     pub(super) places: Box<PerSeat<Place>>,
+    /// The seats whose last sample came from a connection over TCP.
+    pub(super) on_tcp: SeatSet,
     pub(super) signal_rates: BTreeMap<Seat, SignalRate>,
     pub(super) absentees: Box<Absentees>,
     /// How many turns each connected seat was behind at the last review, if its hashes were overdue.

@@ -3,7 +3,7 @@
 //! Closing an entry has a fixed cost: three syncs, and the messages and wake-ups between them.
 //! Groups that close at the same instant pay it once. But their players are all due a turn at once,
 //! and the last of them waits while an edge serves the rest. So a cohort is limited by its seats,
-//! and cohorts are kept apart.
+//! and cohorts are kept apart. A seat on TCP takes an edge twice as long as one on UDP, so it counts twice.
 //!
 //! A cohort is nothing more than groups whose schedules are equal, and it has no fixed place in the
 //! period. When the host is late, all its groups slip by the same amount and stay together, so a
@@ -61,6 +61,8 @@ struct Cohort {
 pub struct Load {
     pub rooms: u32,
     pub seats: u32,
+    /// How many of those seats' players are on TLS, WebSocket or plain TCP.
+    pub seats_on_tcp: u32,
 }
 
 impl Cohorts {
@@ -101,7 +103,8 @@ impl Cohorts {
         }
         // Every group of a cohort sees the same past bookings, so they all decide alike.
         let own = cohorts.get(&was_due).copied().unwrap_or_default();
-        let own_seats = own.seats.max(load.seats);
+        let seats = load.seats + load.seats_on_tcp;
+        let own_seats = own.seats.max(seats);
         let fits = |other: &Cohort| other.seats + own_seats <= seats_max;
         let mut later = cohorts.range(was_due..).filter(|(due, _)| **due > was_due);
         // No cohort sets out after one that is drifting, or they could all chase each other for ever.
@@ -113,7 +116,7 @@ impl Cohorts {
 
         let in_the_way = cohorts.range(..=wanted).next_back().filter(|&(&due, other)| {
             let may_share =
-                if due == wanted { other.seats + load.seats <= seats_max } else { fits(other) };
+                if due == wanted { other.seats + seats <= seats_max } else { fits(other) };
             wanted < due + other.send_time && !may_share
         });
         match in_the_way {
@@ -125,7 +128,7 @@ impl Cohorts {
 
         let share = RESERVED_PER_S_MAX / self.host_turns_per_s.max(1) * load.rooms;
         let cohort = cohorts.entry(pace.due()).or_default();
-        cohort.seats += load.seats;
+        cohort.seats += seats;
         cohort.send_time += share.min(SEND_TIME_PER_SEAT * load.seats);
         cohort.is_drifting |= pace.due() < goal;
     }

@@ -2,7 +2,9 @@
 
 use crate::cell::Cell;
 use ironfield_core_host::{Call, Reply, contents};
-use ironfield_protocol::{MatchSpec, NodeId};
+use ironfield_protocol::line::{Endpoint, Sample, Transport};
+use ironfield_protocol::upstream::ToHost;
+use ironfield_protocol::{CellId, MatchSpec, NodeId, Seat};
 use std::time::Duration;
 
 /// Creates matches of five at host 1, and runs the cell for `pause_ms` after each.
@@ -58,4 +60,23 @@ fn groups_go_on_closing_together_when_their_host_is_busy() {
     create(&mut cell, 100, 60, 0);
     cell.run_ms(1000);
     assert_eq!(entries_per_batch(&mut cell).into_iter().max(), Some(2));
+}
+
+#[test]
+fn a_seat_on_tcp_counts_twice() {
+    let mut cell = Cell::configured(3, |config| {
+        (config.rooms_per_group, config.cohort_seats_max) = (10, 97);
+        config.compact_every = Duration::from_secs(3600);
+    });
+    let (_, [leader, ..]) = cell.play();
+    create(&mut cell, 19, 10, 300);
+    crate::timelines::connect(&mut cell, leader, 1);
+    for (transport, entries) in [(Transport::Udp, &[2; 10][..]), (Transport::Tls, &[1; 20])] {
+        let endpoint = Endpoint { cell: CellId(0), edge: leader, transport };
+        let sample = Sample { endpoint, round_trip_ms: 9, lost_per_mille: 0, lag_turns: 0 };
+        let (feed, seat) = (cell.feed(), Seat(0));
+        cell.tell(leader, &ToHost::Sample { feed, seat, sample, wants_pings: false });
+        cell.run_ms(1000);
+        assert_eq!(entries_per_batch(&mut cell), entries);
+    }
 }

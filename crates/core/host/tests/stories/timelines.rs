@@ -18,7 +18,7 @@ fn timeline(cell: &mut Cell, host: NodeId, id: MatchId) -> Timeline {
     copy.timeline
 }
 
-fn connect(cell: &mut Cell, leader: NodeId, conn: u64) {
+pub fn connect(cell: &mut Cell, leader: NodeId, conn: u64) {
     let attach = ToHost::Attach {
         feed: cell.feed(),
         seat: SEAT,

@@ -1,7 +1,7 @@
 use super::*;
 
 const SEATS_MAX: u32 = 1500;
-const GROUP: Load = Load { rooms: 100, seats: 500 };
+const GROUP: Load = Load { rooms: 100, seats: 500, seats_on_tcp: 0 };
 
 fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
