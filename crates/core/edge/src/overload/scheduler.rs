@@ -336,11 +336,8 @@ impl Scheduler {
             let first = if self.slice % SHARED_SLICE_EVERY == SHARED_SLICE_EVERY - 1 {
                 overdue.min_by_key(|&(it, _)| self.served_at[it as usize])
             } else {
-                // The class with the tightest promise has the most to lose. Guests do not count as tighter,
-                // or the players of one overloaded edge would take the time of the next.
-                overdue.min_by_key(|&(it, due)| {
-                    (it.wait_max().max(TURN_WAIT_MAX), it == Class::Guest, due)
-                })
+                // The class with the tightest promise has the most to lose. Guests have the promise of any player.
+                overdue.min_by_key(|&(it, due)| (it.wait_max().max(TURN_WAIT_MAX), due))
             };
             if let Some((class, _)) = first {
                 return Some(class);
@@ -416,7 +413,9 @@ mod tests {
         }
         let share = |class| served.iter().filter(|&&it| it == class).count();
         assert!(Class::ALL[1..].iter().all(|&class| share(class) >= 5), "{served:?}");
-        assert!(share(Class::Turn) >= served.len() * 7 / 8, "{served:?}");
+        assert!(share(Class::Turn) + share(Class::Guest) >= served.len() * 7 / 8, "{served:?}");
+        assert!(share(Class::Turn) >= served.len() / 2, "{served:?}");
+        assert!(share(Class::Guest) >= served.len() / 4, "{served:?}");
     }
 
     /// The kernel lets the thread run for about 3 ms at a time, and then runs two others.
