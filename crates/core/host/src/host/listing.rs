@@ -16,6 +16,10 @@ const LIST_MAX: usize = 1000;
 /// A step ends after this many rooms and bytes of names. The costliest take about half a millisecond.
 const STEP_WORK: usize = 1024;
 
+/// The most names, and the longest, that are compared as a scan begins.
+const GLANCE_NAMES_MAX: usize = 9;
+const GLANCE_BYTES_MAX: usize = 64;
+
 enum Question {
     List(Text),
     Search(Box<Filter>),
@@ -45,6 +49,18 @@ fn key_of(hosted: &Hosted) -> Key {
     Key::new(hosted.id, hosted.room.created_unix_s(), ended)
 }
 
+/// Whether a match's names are few, short and ASCII, and neither they nor its id hold the text. That is so for most
+/// matches and most searches, and it costs a fraction of a step's copying.
+fn lacks_at_a_glance(hosted: &Hosted, search: &Text) -> bool {
+    let names = [hosted.label.as_str()].into_iter().chain(hosted.room.players());
+    let is_plain = |name: &str| name.len() <= GLANCE_BYTES_MAX && name.is_ascii();
+    !search.is_empty()
+        && names
+            .zip(0..)
+            .all(|(name, at)| at < GLANCE_NAMES_MAX && is_plain(name) && !search.is_in(name))
+        && !search.is_in_id(hosted.id)
+}
+
 /// The state of a match's group, if this host leads that.
 fn led_state<'a>(host: &'a Host, key: &Key) -> Option<&'a State> {
     let group = host.replicas.get(key.id.group()).and_then(Replica::active)?;
@@ -60,10 +76,12 @@ impl Host {
         let mut unread = Vec::new();
         let (question, limit) = match *call {
             Call::List { after, ref search, phase, limit } => {
+                let search = Text::new(search);
+                let rooms = rooms.filter(|it| !lacks_at_a_glance(it, &search));
                 let rooms = rooms.filter(|it| phase.is_none_or(|phase| it.phase() == phase));
                 unread.extend(rooms.filter(|it| Some(it.id) > after).map(key_of));
                 unread.sort_unstable_by_key(|key| std::cmp::Reverse(key.id));
-                (Question::List(Text::new(search)), limit.min(LIST_MAX))
+                (Question::List(search), limit.min(LIST_MAX))
             }
             Call::Search(ref filter, limit) => {
                 let rooms = rooms.filter(|it| filter.admits(key_of(it), it.phase().is_over()));
