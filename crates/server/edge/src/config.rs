@@ -27,7 +27,8 @@ pub struct Tuning {
     /// How often a gateway's busy thread wakes, instead of waking for each host's turns. This is the
     /// longest that a turn waits for it.
     pub tick: Duration,
-    /// The least time between two writes of inputs to one upstream connection.
+    /// About the longest that an input waits at the edge. A thread reads its clients at least this often, and
+    /// writes to a host at most twice as often.
     pub upstream_batch: Duration,
     /// The most client connections of all threads together. The process's limit on descriptors may
     /// allow fewer over TCP.
@@ -105,7 +106,8 @@ impl Config {
             clients_max: less_reserve(connections_max),
             socket_clients_max: less_reserve(sockets_max),
             sockets_max,
-            upstream_batch: self.tuning.upstream_batch,
+            // A thread that a host's turns wake early would otherwise hold what it has read for another sleep.
+            upstream_batch: self.tuning.upstream_batch / 2,
             page_cache_bytes: (memory_bytes / 8).min(Settings::default().page_cache_bytes),
             snapshot_cache_bytes: memory_bytes * 3 / 8,
             budgets: self.tuning.budgets,

@@ -125,7 +125,7 @@ pub struct NodeArgs {
     /// How often a busy edge thread wakes [default: 4000]
     #[arg(long, value_parser = value_parser!(u64).range(100..=50_000), help_heading = "Tuning")]
     pub edge_tick_us: Option<u64>,
-    /// The least time between two writes of inputs to one peer connection [default: 7000]
+    /// About the longest that an input waits at an edge, which sends them to hosts in batches [default: 7000]
     #[arg(long, value_parser = value_parser!(u64).range(..=50_000), help_heading = "Tuning")]
     pub upstream_batch_us: Option<u64>,
 
