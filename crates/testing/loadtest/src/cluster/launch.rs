@@ -12,6 +12,8 @@ use std::path::PathBuf;
 pub struct Launch {
     /// The `ironfield` program.
     pub binary: PathBuf,
+    /// Another build of it for the hosts and gateways, which then reach the store as a bucket.
+    pub servers: Option<PathBuf>,
     /// The folder that gets `keys/`, `data/`, `store/` and `logs/`. All four are emptied at the
     /// start.
     pub dir: PathBuf,
@@ -33,6 +35,7 @@ impl Launch {
         let (binary, dir) = (binary.into(), dir.into());
         Launch {
             binary,
+            servers: None,
             dir,
             shape,
             etcd: false,

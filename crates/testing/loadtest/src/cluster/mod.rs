@@ -159,7 +159,11 @@ impl Cluster {
     /// start.
     pub fn restart_with(&self, id: NodeId, adjust: impl FnOnce(&mut Command)) -> Result<()> {
         self.kill(id);
-        let mut command = self.node(id).command(&self.launch, &self.nodes, &self.store.url())?;
+        let (bucket, environment) =
+            self.launch.servers.as_ref().map(|_| self.store.as_bucket()).unzip();
+        let archive = bucket.unwrap_or_else(|| self.store.url());
+        let mut command = self.node(id).command(&self.launch, &self.nodes, &archive)?;
+        command.envs(environment.into_iter().flatten());
         self.markers.keep_for(&mut command);
         adjust(&mut command);
         let program = command.get_program().display().to_string();

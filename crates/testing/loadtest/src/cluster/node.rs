@@ -92,7 +92,7 @@ impl Node {
     }
 
     fn server(&self, launch: &Launch, nodes: &[Node], archive: &str) -> Result<Command> {
-        let mut command = Command::new(&launch.binary);
+        let mut command = Command::new(launch.servers.as_ref().unwrap_or(&launch.binary));
         if self.role == Role::Host {
             command.args(["host", "--peer-address", &self.peer_address.to_string()]);
             command.arg("--archive").arg(archive);

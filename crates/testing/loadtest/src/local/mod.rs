@@ -72,14 +72,14 @@ pub fn run(run: &RunOptions, options: &Options) -> Result<bool> {
     if let Some(Cores(cores)) = allocation.for_servers() {
         println!("The servers have {} cores to themselves, and the bots the rest.", cores.len());
     }
-    let binary = options.servers.clone().map_or_else(std::env::current_exe, Ok)?;
     let launch = Launch {
+        servers: options.servers.clone(),
         cores: allocation.for_servers(),
         shape: run.workload.cluster,
         etcd: run.workload.fault.iter().any(|fault| fault.target == Target::Registry),
         host_flags: options.host_flag.clone(),
         gateway_flags: options.gateway_flag.clone(),
-        ..Launch::new(binary, run.out.join("cluster"))
+        ..Launch::new(std::env::current_exe()?, run.out.join("cluster"))
     };
     let results = Cluster::start(launch.clone())
         .context("cannot start the cluster")
