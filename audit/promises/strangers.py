@@ -42,7 +42,7 @@ async def try_edges(room: Room) -> None:
         changed = ticket[:at] + ("B" if letter == "A" else "A") + ticket[at + 1 :]
         await refused("Q44", wire.hello(changed, 0, 0), "BadTicket")
     await refused("Q44", wire.hello(cell.key["operator"], 0, 0), "BadTicket")
-    await refused("Q46", wire.hello(ticket, 0, 0, version=3), "BadVersion")
+    await refused("Q46", wire.hello(ticket, 0, 0, version=4), "BadVersion")
     for nonsense in (wire.PING, b"\xff" * 9, wire.varint(513), wire.hello(ticket, 2, 0)):
         await refused("Q46", nonsense, "Malformed")
     for act in (wire.action(wire.INPUT, b"\x7f\1x"), wire.action(wire.REPORT, bytes(9))):
