@@ -88,6 +88,7 @@ before the first release.
 | [cheap-passes](cheap-passes.md) | A spectator's pass needs no log entry and no call, and is issued at the lowest priority. |
 | [descriptors](descriptors.md) | One budget shares out a process's file descriptors. |
 | [shares](shares.md) | Each API key and each pass has a share of a node, and an order waits for its audit line. |
+| [webtransport](webtransport.md) | A browser keeps its WebSocket, and datagrams carry copies of its bytes. |
 | [transports](transports.md) | Our own UDP transport on Noise, compared with QUIC. |
 | [udp-by-default](udp-by-default.md) | Three holes in the UDP transport are closed, and TLS is tried only when no edge is heard. |
 | [bytes](bytes.md) | Repeating only what a path's losses justify, and shorter headers. |

@@ -15,6 +15,7 @@
 pub mod broadcast;
 pub mod build;
 pub mod client;
+pub mod copies;
 mod cut_off;
 pub mod frame;
 mod ids;

@@ -1,7 +1,7 @@
 // What a game calls. Every rule is in the Rust SDK's `Session`, which runs here as WebAssembly.
 
 import type { MatchSpec, Pass, Request, SeatStats, Settings } from "../core/client-types.js";
-import type { Guess, PredictionStats, Signal, Stats } from "../core/client-types.js";
+import type { Guess, PredictionStats, SessionStats, Signal } from "../core/client-types.js";
 import { initSync, packed, Session } from "../core/client.js";
 import { misfit } from "./build.js";
 import { checkU64, load, refusing } from "./load.js";
@@ -25,6 +25,17 @@ export interface Options extends Settings {
   dial?: Dial;
   /** The same for the files of a broadcast. The default is the global `fetch`. */
   fetch?: Fetch;
+  /**
+   * Whether to use WebTransport beside the WebSocket, where the browser and the server have it. A lost
+   * packet then holds up no turn. The default is true.
+   */
+  webTransport?: boolean;
+}
+
+/** Measurements for a game's network display. */
+export interface Stats extends SessionStats {
+  /** Whether the connection to the edge has an open WebTransport session. */
+  hasWebTransport: boolean;
 }
 
 /**
@@ -43,7 +54,8 @@ export class Client {
   constructor(pass: Pass, options: Options = {}) {
     load(initSync, packed);
     this.session = new Session(performance.now(), pass, options, Math.random() * 2 ** 32);
-    this.network = new Network(this.session, options.dial, options.fetch);
+    const webTransport = (options.webTransport ?? true) && typeof WebTransport !== "undefined";
+    this.network = new Network(this.session, webTransport, options.dial, options.fetch);
     [this.pass, this.build] = [pass, options.build];
     this.network.call(() => {});
   }
@@ -240,7 +252,7 @@ export class Client {
 
   /** Returns the current measurements of the connection and the queues. */
   stats(): Stats {
-    return this.session.stats();
+    return { ...this.session.stats(), hasWebTransport: this.network.hasWebTransport };
   }
 
   /** The ping and lag of a seat, this client's own included. A spectator is told of none. */

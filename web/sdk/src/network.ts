@@ -3,6 +3,7 @@
 import WebSocket from "#websocket";
 import type { Effect, Session } from "../core/client.js";
 import { whileHidden, whileHiddenAndKept } from "./hidden.js";
+import { askForWebTransport, Datagrams } from "./webtransport.js";
 import type { Dial, Fetch, Socket } from "./socket.js";
 
 const TICK_MS = 20;
@@ -15,13 +16,16 @@ const TICK_MS_LATE = 100;
 interface Connection {
   url: string;
   socket: Socket;
+  /** It is there if the socket has asked for WebTransport. */
+  datagrams: Datagrams | null;
   /** What waits for the socket to open, or `null` once it has. */
   unsent: Uint8Array[] | null;
 }
 
-function send({ socket, unsent }: Connection, bytes: Uint8Array): void {
-  if (unsent) unsent.push(bytes);
-  else socket.send(bytes as Uint8Array<ArrayBuffer>);
+function send({ socket, datagrams, unsent }: Connection, bytes: Uint8Array): void {
+  if (unsent) return void unsent.push(bytes);
+  socket.send(bytes as Uint8Array<ArrayBuffer>);
+  datagrams?.write(bytes);
 }
 
 export class Network {
@@ -36,9 +40,15 @@ export class Network {
 
   constructor(
     private readonly session: Session,
+    private readonly asksForWebTransport: boolean,
     private readonly dial: Dial = (url) => new WebSocket(url),
     private readonly get: Fetch = (url, options) => fetch(url, options),
   ) {}
+
+  /** Whether the connection that carries the match has an open WebTransport session. */
+  get hasWebTransport(): boolean {
+    return [...this.sockets].some(([id, it]) => it.datagrams?.isOpen && this.session.isCurrent(id));
+  }
 
   /** Calls the session with the time, and then does whatever that has made due. */
   call<T>(act: (now: number) => T): T {
@@ -64,8 +74,9 @@ export class Network {
         return connection && send(connection, effect.bytes);
       }
       case "close": {
-        const { socket } = this.sockets.get(effect.id) ?? {};
+        const { socket, datagrams } = this.sockets.get(effect.id) ?? {};
         this.sockets.delete(effect.id);
+        datagrams?.close();
         socket?.close();
         return socket?.terminate?.();
       }
@@ -86,13 +97,15 @@ export class Network {
     };
     let socket: Socket;
     try {
-      socket = this.dial(url);
+      socket = this.dial(this.asksForWebTransport ? askForWebTransport(url) : url);
     } catch (error) {
       // The URL is invalid, or is `ws:` in an `https:` page.
       return lose(dialed, String(error));
     }
     const tell = (act: (now: number) => void): unknown => this.sockets.has(id) && this.call(act);
-    const connection: Connection = { url, socket, unsent: [] };
+    const receive = (bytes: Uint8Array): unknown => tell((now) => session.received(now, id, bytes));
+    const datagrams = this.asksForWebTransport ? new Datagrams(receive) : null;
+    const connection: Connection = { url, socket, datagrams, unsent: [] };
     this.sockets.set(id, connection);
     socket.binaryType = "arraybuffer";
     socket.addEventListener("open", () =>
@@ -103,13 +116,12 @@ export class Network {
         session.connected(now, id);
       }),
     );
-    socket.addEventListener("message", ({ data }) =>
-      tell((now) =>
-        typeof data === "string"
-          ? lose(now, "a text message came")
-          : session.received(now, id, new Uint8Array(data as ArrayBuffer)),
-      ),
-    );
+    socket.addEventListener("message", ({ data }) => {
+      const message = typeof data === "string" ? data : new Uint8Array(data as ArrayBuffer);
+      if (datagrams && this.sockets.has(id)) datagrams.read(message);
+      else if (typeof message !== "string") receive(message);
+      else tell((now) => lose(now, "a text message came"));
+    });
     socket.addEventListener("close", () => tell((now) => lose(now, "the connection closed")));
     // Node says what went wrong, but a browser only logs it to its own console.
     socket.addEventListener("error", (event) => {

@@ -1,9 +1,14 @@
 // The Chromium on this machine. Playwright's own download is not needed.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { existsSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { delimiter, join } from "node:path";
 import type { TestContext } from "node:test";
+import { fileURLToPath } from "node:url";
+import { build } from "esbuild";
 import { chromium, type Browser, type Page } from "playwright-core";
 import { TIMEOUT_MS } from "./server.js";
 
@@ -34,6 +39,17 @@ export async function openPage(t: TestContext, url: string): Promise<Page> {
   page.setDefaultTimeout(TIMEOUT_MS);
   await page.goto(url);
   return page;
+}
+
+/** Gives the page the SDK as `sdk`, at an address from which it may use WebTransport. */
+export async function serveSdk(page: Page): Promise<void> {
+  const entryPoints = [fileURLToPath(new URL("../../sdk/src/index.ts", import.meta.url))];
+  const built = await build({ entryPoints, bundle: true, globalName: "sdk", write: false });
+  const server = createServer((_, response) => response.end("<body>")).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  await page.goto(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+  server.close();
+  await page.addScriptTag({ content: built.outputFiles[0]!.text });
 }
 
 /** The value beside `name` in one of the console's lists of facts. */

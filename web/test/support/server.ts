@@ -101,7 +101,7 @@ export interface Host {
   restart(): void;
 }
 
-/** Three hosts and their store, which speak only TLS: https, and wss. Their logs stay in target/web-logs. */
+/** Three hosts and their store, which speak only TLS: https, and wss with WebTransport. Their logs stay in target/web-logs. */
 export async function startHosts(t: TestContext, ...more: string[]): Promise<Host[]> {
   const [binary, folder] = [program("ironfield"), mkdtempSync(join(tmpdir(), "ironfield-web-"))];
   const keys = join(folder, "keys");
@@ -124,7 +124,14 @@ export async function startHosts(t: TestContext, ...more: string[]): Promise<Hos
   const store = spawn(binary, ["store", ...storeFlags], { stdio: "ignore" });
   const hosts = places.map((place) => {
     const data = join(folder, `host-${place.id}`);
-    const flags = { ...place, keys, data, archive: `ironfield://${listen}`, threads: 1 };
+    const flags = {
+      ...place,
+      webtransport: place.websocket,
+      keys,
+      data,
+      archive: `ironfield://${listen}`,
+      threads: 1,
+    };
     const args = Object.entries(flags).map(([flag, value]) => `--${flag}=${value}`);
     const start = (logMode: string) => {
       const log = openSync(join(logs, `host-${place.id}.log`), logMode);

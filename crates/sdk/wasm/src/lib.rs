@@ -9,6 +9,8 @@
 #![cfg_attr(not(all(feature = "client", feature = "referee")), allow(dead_code))]
 
 #[cfg(feature = "client")]
+mod copies;
+#[cfg(feature = "client")]
 mod guess;
 #[cfg(feature = "client")]
 mod notice;

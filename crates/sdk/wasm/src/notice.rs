@@ -192,10 +192,10 @@ pub struct Signal {
     pub payload: ByteBuf,
 }
 
-/// Measurements for a game's network display.
+/// The measurements of a session, whatever carries it.
 #[derive(Tsify, Serialize)]
 #[serde(rename_all = "camelCase")]
-pub struct Stats {
+pub struct SessionStats {
     /// The shortest round-trip time that has been measured on the current connection.
     round_trip_ms: f64,
     /// The mean difference between the turn period and the actual gap between two turns.
@@ -212,9 +212,9 @@ pub struct Stats {
     lagging: Vec<u8>,
 }
 
-impl From<core::Stats> for Stats {
-    fn from(stats: core::Stats) -> Stats {
-        Stats {
+impl From<core::Stats> for SessionStats {
+    fn from(stats: core::Stats) -> SessionStats {
+        SessionStats {
             round_trip_ms: ms(stats.round_trip),
             jitter_ms: ms(stats.jitter),
             has_standby: stats.has_standby,

@@ -1,7 +1,7 @@
 //! A session's methods. Every `now` is in milliseconds, as `performance.now()` gives them.
 
 use crate::guess::{Guess, PredictionStats};
-use crate::notice::{News, SeatStats, SendReason, Signal, SignalReason, Stats};
+use crate::notice::{News, SeatStats, SendReason, SessionStats, Signal, SignalReason};
 use crate::settings::{GivenPass, Settings, Spec};
 use crate::turn::Request;
 use crate::{from_js, to_js};
@@ -28,7 +28,7 @@ pub enum Effect {
 #[wasm_bindgen]
 pub struct Session(core::Session);
 
-fn at(now: f64) -> Time {
+pub fn at(now: f64) -> Time {
     Time::from_nanos((now * 1e6) as u64)
 }
 
@@ -83,6 +83,12 @@ impl Session {
     #[wasm_bindgen(getter, js_name = isReceiving)]
     pub fn is_receiving(&self) -> bool {
         self.0.is_receiving()
+    }
+
+    /// Whether this is the connection that carries the match.
+    #[wasm_bindgen(js_name = isCurrent)]
+    pub fn is_current(&self, id: u32) -> bool {
+        self.0.is_current(conn(id))
     }
 
     pub fn tick(&mut self, now: f64) {
@@ -248,7 +254,7 @@ impl Session {
         self.0.is_ending_next()
     }
 
-    pub fn stats(&self) -> Ts<Stats> {
+    pub fn stats(&self) -> Ts<SessionStats> {
         to_js(self.0.stats().into())
     }
 

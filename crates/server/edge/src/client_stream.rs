@@ -4,8 +4,10 @@
 use crate::datagrams::Datagrams;
 use crate::transport::Transport;
 use crate::websocket::WebSocket;
+use ironfield_core_edge::ConnId;
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
-use ironfield_protocol::line;
+use ironfield_protocol::{Time, line};
+use ironfield_server_webtransport::{Browser, Port};
 use std::io::{self, ErrorKind};
 
 /// The most unsent bytes that a client may have before it is closed. The edge stops writing to a
@@ -25,22 +27,25 @@ pub struct Received<'a> {
     pub bytes: &'a [u8],
 }
 
-/// One thread's buffers and UDP socket, which all of its client streams use in turn.
+/// One thread's buffers, UDP socket and WebTransport port, which all of its client streams use in turn.
 pub struct Scratch {
     raw: Box<[u8]>,
     filtered: Vec<u8>,
     pub udp: Option<Datagrams>,
+    pub webtransport: Option<Port>,
 }
 
 impl Scratch {
-    pub fn new(udp: Option<Datagrams>) -> Scratch {
-        Scratch { raw: vec![0; READ_BYTES].into(), filtered: Vec::new(), udp }
+    pub fn new(udp: Option<Datagrams>, webtransport: Option<Port>) -> Scratch {
+        Scratch { raw: vec![0; READ_BYTES].into(), filtered: Vec::new(), udp, webtransport }
     }
 }
 
 pub struct ClientStream {
     pub transport: Transport,
     websocket: Option<WebSocket>,
+    /// It is there if the WebSocket has asked for WebTransport, and this edge has that.
+    pub browser: Option<Box<Browser>>,
     unsent: Vec<u8>,
     /// An error for the next read to return. It is held back so that the bytes before it are
     /// delivered first.
@@ -52,7 +57,14 @@ pub struct ClientStream {
 impl ClientStream {
     pub fn new(transport: Transport, is_websocket: bool) -> ClientStream {
         let websocket = is_websocket.then(WebSocket::new);
-        ClientStream { transport, websocket, unsent: Vec::new(), failure: None, is_broken: false }
+        ClientStream {
+            transport,
+            websocket,
+            browser: None,
+            unsent: Vec::new(),
+            failure: None,
+            is_broken: false,
+        }
     }
 
     /// Reads the client's next bytes. `None` means that there are none yet, and an error means that
@@ -62,6 +74,12 @@ impl ClientStream {
         discards: bool,
         scratch: &'a mut Scratch,
     ) -> io::Result<Option<Received<'a>>> {
+        if let Some(browser) = self.browser.as_mut().filter(|_| !discards)
+            && let len @ 1.. = browser.inbound.read(&mut scratch.raw)
+        {
+            // These are charged for when the socket brings them.
+            return Ok(Some(Received { raw_len: 0, bytes: &scratch.raw[..len] }));
+        }
         self.failure.take().filter(|_| !discards).map_or(Ok(()), Err)?;
         let (read, raw_len) = self.transport.read(discards, &mut scratch.raw, &mut scratch.udp);
         let bytes = match or_wait(read)? {
@@ -73,7 +91,12 @@ impl ClientStream {
         let Some(websocket) = self.websocket.as_mut().filter(|_| !bytes.is_empty()) else {
             return Ok(Some(Received { raw_len, bytes }));
         };
-        let (len, outcome) = websocket.unwrap(bytes, &mut self.unsent);
+        let (mut len, outcome) = websocket.unwrap(bytes, &mut self.unsent);
+        if websocket.wants_webtransport() && scratch.webtransport.is_some() {
+            let inbound = &mut self.browser.get_or_insert_default().inbound;
+            inbound.push_reliable(&bytes[..len]);
+            len = inbound.read(bytes);
+        }
         if !self.unsent.is_empty() {
             self.flush(&mut scratch.udp)?;
         }
@@ -81,7 +104,14 @@ impl ClientStream {
         Ok(Some(Received { raw_len, bytes: &bytes[..len] }))
     }
 
-    pub fn write(&mut self, bytes: &[u8], last: bool, scratch: &mut Scratch) {
+    pub fn write(
+        &mut self,
+        now: Time,
+        id: ConnId,
+        bytes: &[u8],
+        last: bool,
+        scratch: &mut Scratch,
+    ) {
         if self.is_broken {
             return;
         }
@@ -90,6 +120,14 @@ impl ClientStream {
             Some(websocket) => {
                 scratch.filtered.clear();
                 websocket.wrap(bytes, last, &mut scratch.filtered);
+                if let (Some(browser), Some(port)) = (&mut self.browser, &mut scratch.webtransport)
+                {
+                    browser.copy(now, bytes, port);
+                    // A client with no ticket is written nothing but its last message.
+                    if !last && let Some(offer) = browser.offer(now, id.0, port) {
+                        websocket.wrap_text(&offer, &mut scratch.filtered);
+                    }
+                }
                 &scratch.filtered
             }
         };

@@ -15,6 +15,7 @@ use crate::unsent::{Counted, Unsent};
 use ironfield_core_edge::{ConnId, Edge, Job, Source, Upcoming};
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::Time;
+use ironfield_server_webtransport::Port;
 use ironfield_transport_udp::{Caller, Event as DatagramEvent};
 use mio::event::Event;
 use mio::{Registry, Token};
@@ -70,12 +71,7 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(
-        registry: Registry,
-        share: &Share,
-        udp: Option<Datagrams>,
-        passes: NodeShares,
-    ) -> Clients {
+    pub fn new(registry: Registry, share: &Share, scratch: Scratch, passes: NodeShares) -> Clients {
         Clients {
             registry,
             // The table has its full size from the start, because growing it would delay turns just
@@ -83,7 +79,7 @@ impl Clients {
             slots: Slab::with_capacity(share.edge.clients_max),
             live: live::Live::default(),
             unsent: Unsent::new(share.unsent_bytes_max),
-            scratch: Scratch::new(udp),
+            scratch,
             passes: PassShares::new(passes),
             uncounted_bytes: 0,
             lines: lines::Lines::new(),
@@ -100,6 +96,10 @@ impl Clients {
 
     pub fn udp(&mut self) -> Option<&mut Datagrams> {
         self.scratch.udp.as_mut()
+    }
+
+    pub fn webtransport(&mut self) -> Option<&mut Port> {
+        self.scratch.webtransport.as_mut()
     }
 
     /// Accepts one batch of the connections that wait at a listener, and asks for another task
@@ -160,7 +160,13 @@ impl Clients {
         if let Some(victim) = edge.accept(now, arrived, id, source, socket) {
             if let Slot::Open(client @ Client { is_closing: false, .. }) = &mut self.slots[victim.0]
             {
-                client.stream.write(&ironfield_core_edge::refusal(), true, &mut self.scratch);
+                client.stream.write(
+                    now,
+                    victim,
+                    &ironfield_core_edge::refusal(),
+                    true,
+                    &mut self.scratch,
+                );
             }
             self.close(victim);
         }
@@ -208,6 +214,17 @@ impl Clients {
             }
         }
         has_unread
+    }
+
+    /// Takes what browsers have sent over WebTransport.
+    pub fn receive_copies(&mut self, now: Time, edge: &mut Edge) {
+        for arrival in self.webtransport().map(Port::take_arrivals).unwrap_or_default() {
+            if let Some(Slot::Open(client)) = self.slots.get_mut(arrival.owner)
+                && client.stream.browser.as_mut().is_some_and(|it| it.receive(&arrival))
+            {
+                edge.readable(now, ConnId(arrival.owner));
+            }
+        }
     }
 
     /// Disconnects the clients whose passes are now in use at other threads.
@@ -301,7 +318,7 @@ impl Clients {
             client.is_closing = true;
             client.stream.transport.dismiss(&mut self.scratch.udp);
         }
-        client.stream.write(bytes, is_last, &mut self.scratch);
+        client.stream.write(now, id, bytes, is_last, &mut self.scratch);
         self.after_write(now, id, edge);
         while let Some(victim) = self.unsent.victim() {
             self.report_and_close(now, victim, edge);

@@ -17,6 +17,8 @@ pub struct Config {
     pub own_host: Option<LocalHost>,
     pub threads: usize,
     pub listen: Addresses,
+    /// The `host:port` at which browsers reach the WebTransport listener, if not its own.
+    pub advertised_webtransport: Option<String>,
     /// Whether upstream connections and WebSockets go without TLS.
     pub plaintext: bool,
     pub tuning: Tuning,
@@ -71,7 +73,7 @@ pub struct Share {
 impl Config {
     /// The most clients of all threads together: in all, and with a socket of their own.
     pub(crate) fn client_limits(&self) -> (usize, usize) {
-        let (Addresses { tcp, tls, websocket, udp }, thread) = (self.listen, self.share().edge);
+        let (Addresses { tcp, tls, websocket, udp, .. }, thread) = (self.listen, self.share().edge);
         let with_sockets = tcp.or(tls).or(websocket).map_or(0, |_| thread.socket_clients_max);
         let in_all = udp.map_or(with_sockets, |_| thread.clients_max);
         (in_all * self.threads, with_sockets * self.threads)

@@ -1,6 +1,7 @@
 //! Starts the edge threads, and gives the rest of the process a [`Handle`] by which to control
 //! them.
 
+use crate::client_stream::Scratch;
 use crate::pass_shares::NodeShares;
 use crate::worker::Worker;
 use crate::{Addresses, Config, datagrams, listeners, telemetry};
@@ -76,6 +77,11 @@ pub fn start(mut config: Config) -> io::Result<Handle> {
     let connections_max =
         share.edge.clients_max * 7 / 3 + share.edge.unauthenticated_max + share.edge.lingering_max;
     let mut udp = datagrams::bind(&mut config, connections_max)?.into_iter();
+    let webtransport = config.listen.webtransport.as_mut().map(|address| {
+        let advertised = config.advertised_webtransport.clone();
+        ironfield_server_webtransport::start(address, advertised, config.threads, &config.faults)
+    });
+    let mut webtransport = webtransport.transpose()?.into_iter().flatten();
     let mut handle = Handle {
         addresses: config.listen,
         local_address,
@@ -92,7 +98,7 @@ pub fn start(mut config: Config) -> io::Result<Handle> {
             config.clone(),
             share.clone(),
             listeners,
-            udp.next(),
+            Scratch::new(udp.next(), webtransport.next()),
             passes.clone(),
             shared.clone(),
         )?;

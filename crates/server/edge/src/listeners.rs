@@ -22,6 +22,7 @@ pub struct Addresses {
     pub tls: Option<SocketAddr>,
     pub websocket: Option<SocketAddr>,
     pub udp: Option<SocketAddr>,
+    pub webtransport: Option<SocketAddr>,
 }
 
 #[derive(Clone, Copy)]
@@ -66,7 +67,7 @@ impl Listener {
 /// Returns each thread's listeners, and replaces any port 0 in `addresses` with the real one.
 pub fn bind(addresses: &mut Addresses, threads: usize) -> io::Result<Vec<Vec<Listener>>> {
     let mut listeners: Vec<Vec<Listener>> = (0..threads).map(|_| Vec::new()).collect();
-    let Addresses { tcp, tls, websocket, udp: _ } = addresses;
+    let Addresses { tcp, tls, websocket, .. } = addresses;
     for (address, kind) in
         [(tcp, ListenerKind::Tcp), (tls, ListenerKind::Tls), (websocket, ListenerKind::WebSocket)]
     {

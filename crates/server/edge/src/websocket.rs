@@ -19,7 +19,7 @@ const HANDSHAKE_HEADERS: [&str; 5] =
 
 pub enum WebSocket {
     Upgrading { request: Vec<u8> },
-    Open(Framer),
+    Open { framer: Framer, wants_webtransport: bool },
 }
 
 impl WebSocket {
@@ -30,7 +30,7 @@ impl WebSocket {
     /// Like [`Framer::unwrap`], but it first takes the upgrade request.
     pub fn unwrap(&mut self, bytes: &mut [u8], answers: &mut Vec<u8>) -> (usize, io::Result<()>) {
         match self {
-            WebSocket::Open(framer) => framer.unwrap(bytes, answers),
+            WebSocket::Open { framer, .. } => framer.unwrap(bytes, answers),
             WebSocket::Upgrading { .. } => (0, self.upgrade(bytes, answers)),
         }
     }
@@ -61,19 +61,36 @@ impl WebSocket {
                 answers,
             );
         }
-        *self = WebSocket::Open(Framer::server());
+        let wants_webtransport = asks_for_webtransport(request);
+        *self = WebSocket::Open { framer: Framer::server(), wants_webtransport };
         Ok(())
+    }
+
+    pub fn wants_webtransport(&self) -> bool {
+        matches!(self, WebSocket::Open { wants_webtransport: true, .. })
+    }
+
+    /// Appends a text message to `out`.
+    pub fn wrap_text(&self, text: &str, out: &mut Vec<u8>) {
+        if let WebSocket::Open { framer, .. } = self {
+            framer.wrap_text(text, out).expect("a server needs no mask");
+        }
     }
 
     /// Appends `bytes` to `out` as messages, followed by a close frame if it is the `last`.
     /// Before the upgrade nothing can be sent, so the bytes are dropped.
     pub fn wrap(&self, bytes: &[u8], last: bool, out: &mut Vec<u8>) {
-        if let WebSocket::Open(framer) = self {
+        if let WebSocket::Open { framer, .. } = self {
             let pieces = bytes.chunks(PIECE_BYTES_MAX).try_for_each(|it| framer.wrap(it, out));
             let end = if last { framer.close(out) } else { Ok(()) };
             pieces.and(end).expect("a server needs no mask");
         }
     }
+}
+
+fn asks_for_webtransport(request: &[u8]) -> bool {
+    let target = request.split(|&byte| byte == b' ').nth(1).unwrap_or_default();
+    target.split(|byte| b"?&".contains(byte)).any(|pair| pair == b"webtransport=1")
 }
 
 fn without_other_headers(request: &[u8]) -> Vec<u8> {

@@ -5,9 +5,9 @@
 //! packet, so the thread handles a few milliseconds' packets at a time, which is the main reason
 //! why the edge is cheap. Only a host can wake it early, because hosts send the turns.
 
+use crate::client_stream::Scratch;
 use crate::clients::Clients;
 use crate::config::Share;
-use crate::datagrams::Datagrams;
 use crate::egress::Egress;
 use crate::handle::{Command, Shared};
 use crate::listeners::Listener;
@@ -91,7 +91,7 @@ impl Worker {
         config: Config,
         share: Share,
         mut listeners: Vec<Listener>,
-        udp: Option<Datagrams>,
+        scratch: Scratch,
         passes: NodeShares,
         shared: Arc<Shared>,
     ) -> io::Result<Worker> {
@@ -117,7 +117,7 @@ impl Worker {
         Ok(Worker {
             keys_version: config.keys.version(),
             faults_version: config.faults.version(),
-            clients: Clients::new(poll.registry().try_clone()?, &share, udp, passes),
+            clients: Clients::new(poll.registry().try_clone()?, &share, scratch, passes),
             edge: Edge::new(
                 share.edge,
                 config.keys.tickets(),
@@ -236,6 +236,7 @@ impl Worker {
             self.clients.retry_all(now, &mut self.edge);
         }
         let has_unread = self.clients.receive_datagrams(now, &mut self.edge);
+        self.clients.receive_copies(now, &mut self.edge);
         self.clients.drop_displaced(now, &mut self.edge);
         self.read_upstreams(now);
         self.edge.tick(now);
@@ -290,6 +291,9 @@ impl Worker {
 
     /// Sends each client's first packet, and asks for a task to send the rest.
     fn send_datagrams(&mut self, now: Time) {
+        if let Some(port) = self.clients.webtransport() {
+            port.flush();
+        }
         let Some(udp) = self.clients.udp() else { return };
         udp.send_prompt(now);
         if udp.server.has_bulk() {
@@ -360,6 +364,10 @@ impl Worker {
             udp.publish(&mut stats);
         }
         stats.sheddable_us = self.sheddable.read(stats.sheddable_us, processor_us);
+        if let Some(port) = self.clients.webtransport() {
+            port.set_short(is_behind || stats.congested_threads > 0);
+            stats.processor_us += port.processor_us();
+        }
         self.edge.set_short_of_packets(stats.congested_threads > 0);
         let wire_bytes = self.clients.read_lines(self.config.membership.me(), &mut self.edge);
         self.egress.publish(now, wire_bytes, self.edge.stats().player_turns);

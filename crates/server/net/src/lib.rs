@@ -31,6 +31,7 @@ pub use shares::{Share, Shares};
 pub use stream::{Stream, listen, round_trip, time_in_backlog};
 pub use timer::Timer;
 pub use udp::{BATCH as UDP_BATCH, Sender as UdpSender, Steering, UdpSocket};
+pub use wire_bytes::of_datagram as datagram_wire_bytes;
 
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Mutex, MutexGuard, PoisonError};

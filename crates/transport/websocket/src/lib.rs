@@ -50,6 +50,11 @@ impl Framer {
         self.put(OpCode::Data(Data::Binary), bytes, out)
     }
 
+    /// Appends a text message, which is no part of the stream.
+    pub fn wrap_text(&self, text: &str, out: &mut Vec<u8>) -> io::Result<()> {
+        self.put(OpCode::Data(Data::Text), text.as_bytes(), out)
+    }
+
     /// Appends the frame that closes the connection.
     pub fn close(&self, out: &mut Vec<u8>) -> io::Result<()> {
         self.put(OpCode::Control(Control::Close), &NORMAL_CLOSURE, out)

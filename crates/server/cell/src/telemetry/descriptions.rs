@@ -139,6 +139,14 @@ const COUNTERS: &[Description] = &[
         "ironfield_edge_accept_errors_total",
         "Failures to accept a connection, such as for lack of descriptors",
     ),
+    (
+        "ironfield_edge_webtransport_offers_total",
+        "Offers of a WebTransport session; if they bring none, its UDP port is blocked",
+    ),
+    (
+        "ironfield_edge_webtransport_calls_ignored_total",
+        "QUIC handshakes for which there was no room, or no offer",
+    ),
     ("ironfield_edge_raw_datagrams_total", "UDP packets that the raw sender took from the socket"),
     ("ironfield_edge_xdp_datagrams_total", "UDP packets that were received through XDP"),
     (
@@ -280,6 +288,7 @@ const GAUGES: &[Description] = &[
         "ironfield_edge_datagram_connections",
         "Clients connected over UDP; if it is low, they may be falling back to TLS",
     ),
+    ("ironfield_edge_webtransport_sessions", "Open WebTransport sessions"),
     ("ironfield_rooms_led", "Matches whose leader is this host"),
     ("ironfield_rooms_followed", "Matches of which this host is a follower"),
     ("ironfield_rooms_unarchived", "Ended matches that the archive does not have yet"),

@@ -30,6 +30,9 @@ impl Metrics {
         metrics::counter!("ironfield_archive_expiry_failures_total").absolute(0);
         metrics::counter!("ironfield_archive_objects_damaged_total").absolute(0);
         metrics::counter!("ironfield_edge_accept_errors_total").absolute(0);
+        metrics::counter!("ironfield_edge_webtransport_offers_total").absolute(0);
+        metrics::counter!("ironfield_edge_webtransport_calls_ignored_total").absolute(0);
+        metrics::gauge!("ironfield_edge_webtransport_sessions").set(0);
         metrics::counter!("ironfield_edge_raw_datagrams_total").absolute(0);
         metrics::counter!("ironfield_edge_xdp_datagrams_total").absolute(0);
         metrics::counter!("ironfield_edge_datagrams_unsent_total").absolute(0);

@@ -35,6 +35,9 @@ pub struct AdvertiseArgs {
     /// Where browsers reach --websocket, such as wss://play.example.com/edge-1 behind a proxy
     #[arg(long, value_name = "URL", requires = "websocket", value_parser = websocket_url)]
     advertise_websocket: Option<Url>,
+    /// Where browsers reach --webtransport. No HTTP proxy can stand in front of it
+    #[arg(long, value_name = "HOST[:PORT]", requires = "webtransport")]
+    advertise_webtransport: Option<Endpoint>,
 }
 
 #[derive(Clone, Copy)]
@@ -45,6 +48,7 @@ pub enum Listener {
     Udp,
     Tcp,
     WebSocket,
+    WebTransport,
 }
 
 impl AdvertiseArgs {
@@ -103,6 +107,7 @@ impl AdvertiseArgs {
             Listener::Udp => self.advertise_udp.as_ref(),
             Listener::Tcp => self.advertise_tcp.as_ref(),
             Listener::WebSocket => None,
+            Listener::WebTransport => self.advertise_webtransport.as_ref(),
         }
     }
 }

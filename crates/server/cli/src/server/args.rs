@@ -53,6 +53,12 @@ pub struct NodeArgs {
     /// Where to take browsers, over WebSocket
     #[arg(long, value_name = "ADDR", value_parser = address, help_heading = "Listening")]
     pub websocket: Option<SocketAddr>,
+    /// Where browsers also exchange turns and inputs over WebTransport, so that a lost packet delays nothing. It is
+    /// a UDP port, which may have the number of --websocket but not that of --udp
+    // At 5% loss it cuts a browser's p99 to under a third. Off by default, since it needs a UDP port and
+    // triples what a browser costs a node. Turn it on if browsers play over the internet (journal/webtransport.md).
+    #[arg(long, value_name = "ADDR", value_parser = address, requires = "websocket", help_heading = "Listening")]
+    pub webtransport: Option<SocketAddr>,
     /// Where to take clients over unencrypted TCP: on loopback only, unless --plaintext is given
     // Off by default, since it lets anyone on the path read and forge turns. A full burst took
     // about 3 cores fewer than over TLS (journal/tls.md). Turn it on for tests on one machine.

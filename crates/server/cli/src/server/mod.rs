@@ -344,7 +344,9 @@ fn start_edge(
             tls: node.tls,
             websocket: node.websocket,
             udp: node.udp,
+            webtransport: node.webtransport,
         },
+        advertised_webtransport: node.advertised_webtransport()?,
         plaintext: node.plaintext,
         tuning: node.edge_tuning(),
     };

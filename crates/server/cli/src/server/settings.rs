@@ -48,6 +48,20 @@ impl NodeArgs {
         })
     }
 
+    /// The `host:port` that browsers are told to dial for WebTransport.
+    pub fn advertised_webtransport(&self) -> Result<Option<String>> {
+        let Some(bound) = self.webtransport else { return Ok(None) };
+        let address = self.advertised.address(Listener::WebTransport, bound)?;
+        if let Some(udp) = self.udp {
+            ensure!(udp != bound, "--udp and --webtransport each need a UDP port of their own");
+            ensure!(
+                self.advertised.address(Listener::Udp, udp)? != address,
+                "{address} can lead to only one of --udp and --webtransport; use --advertise-webtransport"
+            );
+        }
+        Ok(Some(address))
+    }
+
     fn check(&self, host: Option<&ReplicaArgs>) -> Result<()> {
         if let Some(tcp) = self.tcp.filter(|tcp| !tcp.ip().is_loopback() && !self.plaintext) {
             bail!(
@@ -56,6 +70,7 @@ impl NodeArgs {
         }
         let [tcp, tls, websocket] = [self.tcp, self.tls, self.websocket].map(|it| it.is_some());
         self.advertised.check_port_is_not_shared(tcp, tls, websocket)?;
+        self.advertised_webtransport()?;
         let takes_clients = self.tcp.or(self.tls).or(self.websocket).or(self.udp).is_some();
         ensure!(
             host.is_some() || takes_clients,

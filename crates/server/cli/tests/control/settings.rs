@@ -32,6 +32,8 @@ fn wrong_settings_are_refused_in_words() {
         ("--advertise example.com:443", "such as --advertise-tls"),
         ("--advertise-udp example.com:443", "--udp"),
         ("--websocket 127.0.0.1:1 --advertise-websocket ws://example.com", "use wss://"),
+        ("--webtransport 127.0.0.1:1", "--websocket"),
+        ("--websocket 127.0.0.1:1 --webtransport 127.0.0.1:1 --udp 127.0.0.1:1", "of their own"),
         ("--tls 127.0.0.1:1 --websocket 127.0.0.1:2 --advertise-clients a:443", "only one of"),
         ("", "a host needs the setting `archive`"),
         ("--archive replays", "no longer keep the archive in folders"),

@@ -44,6 +44,9 @@ impl Clients {
         for id in due.chain(edge.take_newcomers()) {
             let Some(Slot::Open(client)) = self.slots.get_mut(id.0) else { continue };
             bytes += client.stream.transport.take_wire_bytes();
+            if let Some(browser) = &mut client.stream.browser {
+                (_, _, browser.retransmissions) = client.stream.transport.path(&mut None);
+            }
             let read = || {
                 let endpoint =
                     Endpoint { cell: me.cell, edge: me.id, transport: client.stream.kind() };
@@ -59,6 +62,7 @@ impl Clients {
             }
         }
         self.lines.next = (self.lines.next + 1) % CALLS_PER_ROUND;
+        bytes += self.webtransport().map_or(0, |port| port.take_wire_bytes());
         bytes + self.udp().map_or(0, Datagrams::take_wire_bytes)
     }
 }

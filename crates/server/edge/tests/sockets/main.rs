@@ -3,6 +3,7 @@
 mod fake_host;
 mod peer;
 mod udp;
+mod webtransport;
 
 use fake_host::{FakeHost, OLD_TURNS};
 use ironfield_protocol::client::{Action, ClientMessage, CloseReason, Start, VERSION};
@@ -40,6 +41,7 @@ fn site(change: impl FnOnce(&mut Config)) -> Site {
         faults: Faults::none(),
         threads: 2,
         listen: Addresses::default(),
+        advertised_webtransport: None,
         own_host: None,
         plaintext: true,
         tuning: Tuning::default(),
@@ -58,13 +60,17 @@ impl Site {
         Peer::connect(self.edge.addresses().tcp.unwrap(), None, false)
     }
 
-    fn join(&self, mut peer: Peer, match_id: MatchId, grant: Grant, from: u32) -> Peer {
-        let ticket = &self.config.keys.tickets().sign(&Ticket {
+    fn ticket(&self, match_id: MatchId, grant: Grant) -> String {
+        self.config.keys.tickets().sign(&Ticket {
             match_id,
             grant,
             expires_unix_s: !0,
             generation: Default::default(),
-        });
+        })
+    }
+
+    fn join(&self, mut peer: Peer, match_id: MatchId, grant: Grant, from: u32) -> Peer {
+        let ticket = &self.ticket(match_id, grant);
         peer.say(&ClientMessage::Hello { version: VERSION, ticket, start: Start::Turn(from) });
         peer
     }
