@@ -120,6 +120,7 @@ impl Leader {
         let led = self.rooms[index].get_or_insert_with(|| {
             self.live_rooms += usize::from(!hosted.is_over());
             if !hosted.is_over() {
+                self.turns_per_s += u32::from(hosted.room.spec().turn_hz);
                 let turn = hosted.expects_turns().then(|| hosted.room.turns());
                 let leadership = Leadership {
                     term: self.term,

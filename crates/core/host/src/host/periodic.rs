@@ -9,6 +9,7 @@ use crate::interface::Stats;
 use crate::leader::room_effects::UPLOADING_BYTES_MAX;
 use crate::leader::state::Leader;
 use crate::raft::members::REPLICAS;
+use crate::schedule::cohorts;
 use crate::storage::doubt::Loss;
 use crate::wire::PeerMessage;
 use ironfield_core_room::Sequencer;
@@ -137,6 +138,8 @@ impl Host {
         }
         (self.cx.stats, self.cx.uploading) = (stats, uploading);
         self.cx.cohorts.set_host_load(turns_per_s);
+        let seats_max = self.cx.config.cohort_seats_max;
+        self.cx.cohorts.set_seats_max(cohorts::seats_worth_gathering(turns_per_s).min(seats_max));
 
         let status = Status {
             draining: self.cx.draining,

@@ -37,6 +37,19 @@ const GIVES_WAY_ONE_IN: u32 = 25;
 /// match more than 0.1% of its turns.
 const DRIFTS_ONE_IN: u32 = 1000;
 
+/// A cohort this small delays nobody, so any host gathers that many seats.
+const SMALL_COHORT_SEATS: u32 = 500;
+
+/// A larger one may have a seat for this many of its host's turns a second. With matches of five, that is at least
+/// 40 closes a second.
+const TURNS_PER_S_FOR_A_SEAT: u32 = 8;
+
+/// The most seats that a host with this load should gather. A large cohort costs its last players time and saves the
+/// host's, so a host that has time to spare keeps them small.
+pub fn seats_worth_gathering(turns_per_s: u32) -> u32 {
+    SMALL_COHORT_SEATS.max(turns_per_s / TURNS_PER_S_FOR_A_SEAT)
+}
+
 /// The cohorts of one host.
 pub struct Cohorts {
     /// For each rate, the cohorts by the time of their next close. Rates are kept apart because
@@ -74,6 +87,11 @@ impl Cohorts {
     /// Sets the turns a second of all the rooms that this host leads.
     pub fn set_host_load(&mut self, turns_per_s: u32) {
         self.host_turns_per_s = turns_per_s;
+    }
+
+    /// Changes the limit. A cohort that is over it splits.
+    pub fn set_seats_max(&mut self, seats_max: u32) {
+        self.seats_max = seats_max;
     }
 
     /// The first close that is booked for after `now`.

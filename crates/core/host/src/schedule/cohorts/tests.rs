@@ -131,3 +131,16 @@ fn groups_of_different_rates_do_not_slow_each_other() {
 fn a_thread_that_is_always_6_ms_late_still_closes_every_group_each_period() {
     assert!(Host::new([(10, 0); 40]).run(10, || ms(6)) >= 95);
 }
+
+#[test]
+fn a_host_gathers_its_groups_as_it_fills_and_parts_them_as_it_empties() {
+    let mut host = Host::new((0..12).map(|group| (10, group * 8000)));
+    host.cohorts.set_seats_max(seats_worth_gathering(12_000));
+    host.run(200, Duration::default);
+    assert!(host.sizes().len() <= 6, "{:?}", host.sizes());
+
+    host.groups.truncate(5);
+    host.cohorts.set_seats_max(seats_worth_gathering(5000));
+    assert!(host.run(100, Duration::default) >= 998);
+    assert_eq!(host.sizes(), [1; 5]);
+}
