@@ -104,6 +104,7 @@ before the first release.
 | [prefetching](prefetching.md) | A server loads the memory of sixteen connections at once, since it mostly waits for memory. |
 | [lean-datagrams](lean-datagrams.md) | A turn is sealed in its batch with a kept key, and large turns share acknowledgements. |
 | [raw-sender](raw-sender.md) | An edge may send whole frames through `AF_PACKET` or `AF_XDP`, by routes that it asks the kernel for. |
+| [xdp](xdp.md) | A BPF program copies known players' packets to a ring for each edge thread. |
 | [cold-clients](cold-clients.md) | A client leaves idle sockets alone, and bots are loaded into the cache in groups. |
 | [certificates](certificates.md) | A client says which authority it trusts, so a public certificate locks nobody out. |
 | [client-failover](client-failover.md) | A client acts on silence, and dials other edges in parallel. |
@@ -158,6 +159,7 @@ before the first release.
 |---|---|
 | [baseline](baseline.md) | The first measured version, with which later ones are compared. |
 | [cpu](cpu.md) | Where the processor time goes, and the attempts to cut it. |
+| [matches-on-a-core](matches-on-a-core.md) | The production build is guided by a profile, cohorts follow the load, and what limits a core and a host. |
 | [replica-cost](replica-cost.md) | A host reaches its own edges through memory, and wakes half as often. |
 | [joint-thread](joint-thread.md) | The replica thread and the edge stay apart. |
 | [cohorts](cohorts.md) | A host's groups close their turns together, to share syncs and wake-ups. |
