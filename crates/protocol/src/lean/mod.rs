@@ -4,6 +4,8 @@
 //! `docs/protocol.md` has the layouts, and `journal/lean-turns.md` the reasons.
 
 mod actions;
+#[cfg(feature = "internal")]
+pub mod by_sender;
 mod check;
 mod client_end;
 #[cfg(feature = "internal")]
