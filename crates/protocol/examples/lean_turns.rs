@@ -3,7 +3,6 @@
 //!     cargo run --release -p ironfield-protocol --features internal --example lean_turns -- commands.csv
 
 use ironfield_protocol::client::{Action, ServerMessage};
-use ironfield_protocol::lean::by_sender::{SendingPacker, Unpacker};
 use ironfield_protocol::lean::{ClientEnd, Encoder, put_without_own};
 use ironfield_protocol::turn::{Input, Turn, TurnWriter};
 use ironfield_protocol::{Link, Seat, frame};
@@ -28,10 +27,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     println!("match: bytes a player-turn, whole and lean; ns a turn, to encode and to rebuild");
     for (name, players) in &matches {
-        for (by_sender, threads) in [(false, 1), (true, 1), (false, 2), (true, 2)] {
-            let figures = measure(&log_of(players), players.len() as u8, by_sender, threads)?;
-            println!("{name}, by_sender={by_sender}, threads={threads}: {figures}");
-        }
+        println!("{name}: {}", measure(&log_of(players), players.len() as u8)?);
     }
     Ok(())
 }
@@ -55,44 +51,17 @@ fn log_of(players: &Players) -> Vec<Vec<u8>> {
     (0..).zip(turns).map(save).collect()
 }
 
-fn measure(
-    log: &[Vec<u8>],
-    seats: u8,
-    by_sender: bool,
-    threads: usize,
-) -> Result<String, Box<dyn Error>> {
+fn measure(log: &[Vec<u8>], seats: u8) -> Result<String, Box<dyn Error>> {
     let turns = log.iter().map(|it| Turn::parse(it)).collect::<Result<Vec<_>, _>>()?;
-    let (mut whole, mut shared) = (Vec::new(), vec![Vec::new(); threads]);
+    let (mut whole, mut shared, mut encoder) = (Vec::new(), Vec::new(), Encoder::default());
     turns.iter().for_each(|turn| frame::put(&mut whole, &ServerMessage::Turn(turn.bytes())));
-    let mut sdks = Vec::from_iter((0..seats).map(|_| SendingPacker::default()));
-    let sent = Vec::from_iter(turns.iter().map(|turn| {
-        Vec::from_iter(
-            turn.inputs().map(|it| (it.seat, it.seq, sdks[it.seat.index()].pack(it.payload))),
-        )
-    }));
     let began = Instant::now();
-    for (thread, shared) in shared.iter_mut().enumerate() {
-        let (mut encoder, mut payload) = (Encoder::default(), Vec::new());
-        let mut senders = Vec::from_iter(
-            (0..seats).map(|it| (usize::from(it) % threads == thread).then(Unpacker::default)),
-        );
-        for (turn, sent) in turns.iter().zip(&sent) {
-            if !by_sender {
-                encoder.put(turn, shared);
-                continue;
-            }
-            for (seat, seq, bytes) in sent {
-                payload.clear();
-                senders[seat.index()].as_mut().and_then(|it| it.receive(*seq, bytes, &mut payload));
-            }
-            Encoder::put_as_sent(turn, &mut senders, shared);
-        }
-    }
+    turns.iter().for_each(|turn| _ = encoder.put(turn, &mut shared));
     let (encoding, began, mut lean_bytes) = (began.elapsed(), Instant::now(), 0);
     for own in (0..seats).map(Seat) {
         let (mut end, mut lean, mut rebuilt) = (ClientEnd::new(Some(own)), Vec::new(), Vec::new());
         end.note(&turns[0]);
-        for (turn, body) in turns.iter().zip(frame::each(&shared[own.index() % threads])).skip(1) {
+        for (turn, body) in turns.iter().zip(frame::each(&shared)).skip(1) {
             for Input { seq, payload, .. } in turn.inputs().filter(|it| it.seat == own) {
                 end.put(Action::Input { seq, payload, not_before: 0 }, &mut lean);
             }

@@ -62,30 +62,6 @@ impl Encoder {
         needs_from
     }
 
-    /// Does what `put` does, but packs nothing itself. It takes what these seats' connections have brought.
-    pub fn put_as_sent(
-        turn: &Turn,
-        senders: &mut [Option<super::by_sender::Unpacker>],
-        out: &mut Vec<u8>,
-    ) {
-        let (check, mut seat) = (&turn.link().0[..CHECK_BYTES], Seat(0));
-        frame::put_with(out, |out| {
-            out.extend((check[0] <= ESCAPE).then_some(ESCAPE));
-            out.extend_from_slice(check);
-            let mut rest = turn.item_bytes();
-            while let (start, Ok(turn::Item::Input(input))) = (rest, turn::take_item(&mut rest)) {
-                let packed = senders[input.seat.index()].as_mut().and_then(|it| it.take(input.seq));
-                let payload =
-                    packed.as_deref().map_or(Payload::Whole(input.payload), Payload::Packed);
-                let item = match input.seq {
-                    512 => Item::Saved(&start[..start.len() - rest.len()]),
-                    _ => Item::Next(input.seat, payload),
-                };
-                item.put(rest.is_empty(), &mut seat, out);
-            }
-        });
-    }
-
     /// Notes an input. If its number goes without saying, returns its payload and the first turn that both rest on.
     fn shorten<'a>(
         &mut self,

@@ -4,8 +4,6 @@
 //! `docs/protocol.md` has the layouts, and `journal/lean-turns.md` the reasons.
 
 mod actions;
-#[cfg(feature = "internal")]
-pub mod by_sender;
 mod check;
 mod client_end;
 #[cfg(feature = "internal")]
