@@ -91,6 +91,7 @@ before the first release.
 | [webtransport](webtransport.md) | A browser keeps its WebSocket, and datagrams carry copies of its bytes. |
 | [transports](transports.md) | Our own UDP transport on Noise, compared with QUIC. |
 | [udp-by-default](udp-by-default.md) | Three holes in the UDP transport are closed, and TLS is tried only when no edge is heard. |
+| [lean-turns](lean-turns.md) | Turns leave out what a client knows, and the edge compresses commands. |
 | [bytes](bytes.md) | Repeating only what a path's losses justify, and shorter headers. |
 | [lean-packets](lean-packets.md) | A small turn gets a header of one byte, and a short tag from Ascon. |
 | [repairs](repairs.md) | A lossy path gets repeats, parity or duplicates, by how much it loses. |

@@ -16,7 +16,7 @@ const TRIES_PER_TURN: u8 = 8;
 /// After this many payloads in a row that packing did not shorten, the seat's next `REST` are neither packed
 /// nor kept. So a game that compresses or encrypts its own commands costs the edge next to nothing.
 const MISSES_MAX: u8 = 8;
-const REST: u8 = 120;
+const REST: u8 = 240;
 
 /// What the turns so far have shown of each seat. It must be given consecutive turns.
 #[derive(Default)]

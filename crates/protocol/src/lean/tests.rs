@@ -155,11 +155,11 @@ fn an_input_that_this_connection_did_not_send_cannot_be_left_out() {
 #[test]
 fn random_payloads_do_not_grow_and_packing_resumes_after_them() {
     let rng = &mut Rng::with_seed(1);
-    let mut payloads = vec![vec![0; 100]; 300];
+    let mut payloads = vec![vec![0; 100]; 400];
     payloads[..100].iter_mut().for_each(|it| rng.fill(it));
     let lengths = Vec::from_iter(encoded(&payloads).iter().map(|it| body(&it.1).len()));
     assert!(lengths[1..100].iter().all(|&len| len <= 1 + CHECK_BYTES + 1 + 100));
-    assert!(lengths[230..].iter().all(|&len| len <= 1 + CHECK_BYTES + 1 + 7), "{lengths:?}");
+    assert!(lengths[260..].iter().all(|&len| len <= 1 + CHECK_BYTES + 1 + 7), "{lengths:?}");
 }
 
 #[test]

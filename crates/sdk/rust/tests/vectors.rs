@@ -275,7 +275,8 @@ fn version_3() -> Value {
             input(1, 515, &long),
         ],
     ];
-    turns.resize(16, vec![]);
+    turns.push(vec![input(0, 602, b"wait for the others, then burn the keep")]);
+    turns.resize(30, vec![]);
     let actions = [
         Action::Input { seq: 512, payload: b"hello", not_before: 0 },
         Action::Input { seq: 513, payload: own, not_before: 0 },

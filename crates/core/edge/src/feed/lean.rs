@@ -24,6 +24,8 @@ pub struct LeanTurns {
     floor: TurnNumber,
     /// The seats whose players take lean turns.
     seats: SeatSet,
+    /// For each seat of a small match, the turn after the last in which it was carried.
+    carried_until: [TurnNumber; SMALL_MATCH_SEATS as usize],
     encoder: Encoder,
     /// A turn that would be no shorter has an empty entry.
     ring: Ring,
@@ -110,8 +112,7 @@ impl LeanTurns {
         if !self.has_seat(seat) {
             return Reader::OF_WHOLE_TURNS;
         }
-        let mut turns = from.max(self.ring.first())..self.ring.next();
-        let has_own = turns.any(|it| self.entry(it).is_some_and(|it| it.1.contains(seat)));
+        let has_own = self.carried_until.get(seat.index()).is_some_and(|&until| from < until);
         Reader { since: 0, own: has_own.then_some(seat) }
     }
 
@@ -126,6 +127,11 @@ impl LeanTurns {
         }
         if turn.number() != self.ring.next() {
             self.restart_at(turn.number());
+        }
+        for (seat, until) in (0..).map(Seat).zip(&mut self.carried_until) {
+            if carried.contains(seat) {
+                *until = turn.number() + 1;
+            }
         }
         self.ring.push_with(|out| {
             let start = out.len();
@@ -163,6 +169,7 @@ impl LeanTurns {
         while next < until && out.len() < out_max {
             match (self.entry(next).filter(|it| reader.since <= it.0), reader.own) {
                 (Some((_, carried, lean)), Some(own)) if carried.contains(own) => {
+                    cov_mark::hit!(own_input_left_out);
                     frame::each(lean).flatten().for_each(|body| put_without_own(body, own, out))
                 }
                 (Some((_, _, lean)), _) => out.extend_from_slice(lean),
