@@ -33,4 +33,14 @@ A crashed process's tasks cannot be picked out of the one runtime. They run on, 
 **A wrong guess.** We expected one thread and a paused clock to make a seed repeat. Three runs of one seed had 7, 9 and 9 crashes. Work on blocking threads finished in a different order, and `select!` draws its own random numbers.
 The simulation now does blocking work on its own thread, and every `select!` in those crates is biased.
 
+A seed plays 90 s of faults, in about 5 s of processor time. With the eight fixed seeds, three bugs were planted in turn:
+
+| Planted bug | Seeds that found it |
+|---|---|
+| A match that the store cannot be asked about gets a 404 | 8 |
+| A stopped host is removed while groups count on it | 2 |
+| A match is remembered for longer than it lingers | 8 |
+
+The first sweep, of 160 seeds, found no bug in the server.
+
 **Not simulated:** players, gateways, etcd and other cells, lost or restored disks, TLS and HTTP's framing, the audit, and older formats.

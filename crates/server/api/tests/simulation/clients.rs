@@ -27,19 +27,19 @@ pub struct History {
     has_decommissioned: bool,
 }
 
-struct Answer {
-    status: u16,
+pub struct Answer {
+    pub status: u16,
     body: bytes::Bytes,
 }
 
 impl Answer {
-    fn json<T: DeserializeOwned>(&self) -> Option<T> {
+    pub fn json<T: DeserializeOwned>(&self) -> Option<T> {
         (200..300).contains(&self.status).then(|| serde_json::from_slice(&self.body).unwrap())
     }
 }
 
 /// Asks any host. The status is 0 if there is no answer.
-async fn ask(world: &World, line: &str, key: Option<u32>, body: Value) -> Answer {
+pub async fn ask(world: &World, line: &str, key: Option<u32>, body: Value) -> Answer {
     let (host, (method, path)) = (any_host(), line.split_once(' ').unwrap());
     let mut request = Request::builder().method(method).uri(url_of(host) + path);
     request = request.header("authorization", format!("Bearer {}", world.keys.api_key()));
@@ -207,7 +207,7 @@ pub fn on_removed(world: &World, host: NodeId) {
 }
 
 /// `health` may pass only if every host that was not removed runs, and reaches the others.
-async fn passes_health(world: &World) -> bool {
+pub async fn passes_health(world: &World) -> bool {
     let changes = world.lock().changes;
     let cluster = ask(world, "GET /v1/cluster", None, Value::Null).await.json::<Cluster>();
     let Some(cluster) = cluster.inspect(|it| world.note(format_args!("{:?}", it.problems))) else {

@@ -104,7 +104,7 @@ impl Host {
             edge: Arc::new(EmptyEdge),
             network: Box::new(Wire(world.clone(), run)),
             scratch: data,
-            background: tokio::runtime::Handle::current(),
+            background: world.background.clone(),
             host: Some(ironfield_server_api::Host { core: handle, rooms_max, archive }),
         };
         let router = ironfield_server_api::start_in_memory(Config {

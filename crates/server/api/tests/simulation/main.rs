@@ -12,6 +12,9 @@ mod network;
 mod store;
 mod world;
 
+use clients::{ask, passes_health};
+use ironfield_protocol::api::Created;
+use serde_json::json;
 use std::ops::Range;
 
 fn seeds() -> Range<u64> {
@@ -20,11 +23,11 @@ fn seeds() -> Range<u64> {
     first.parse().unwrap()..end.parse().unwrap()
 }
 
-fn play(seed: u64) -> world::Outcome {
+fn simulate<T>(seed: u64, story: impl Future<Output = T>) -> T {
     fastrand::seed(seed);
     ironfield_server_archive::allow_blocking();
     let mut runtime = tokio::runtime::Builder::new_current_thread();
-    runtime.enable_time().start_paused(true).build().unwrap().block_on(world::play())
+    runtime.enable_time().start_paused(true).build().unwrap().block_on(story)
 }
 
 #[test]
@@ -34,7 +37,7 @@ fn no_seed_gets_a_wrong_answer_or_an_unsafe_removal() {
     }
     let (mut failures, mut tally) = (Vec::new(), world::Tally::new());
     for seed in seeds() {
-        let outcome = play(seed);
+        let outcome = simulate(seed, world::play());
         println!("seed {seed}: {:?}", outcome.tally);
         outcome
             .tally
@@ -55,4 +58,33 @@ fn no_seed_gets_a_wrong_answer_or_an_unsafe_removal() {
             assert!(tally.contains_key(what), "no seed had any {what}");
         }
     }
+}
+
+#[test]
+fn a_background_thread_that_never_runs_holds_up_no_order_and_no_health_check() {
+    let starved = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    simulate(0, async {
+        let (world, _keys) = world::start_cell(starved.handle().clone()).await;
+        let spec = json!({ "spec": { "start_timeout_s": 0 } });
+        let Created { status, .. } =
+            ask(&world, "POST /v1/matches", None, spec).await.json().unwrap();
+        // The same key asks for far more than it may have in progress at the five hosts.
+        let (path, mut crowd) =
+            (format!("POST /v1/matches/{}", status.id), tokio::task::JoinSet::new());
+        for line in [format!("{path}/passes"), "GET /v1/search".into()].iter().cycle().take(4000) {
+            let (world, line) = (world.clone(), line.clone());
+            crowd.spawn(async move {
+                ask(&world, &line, None, json!({ "spectators": 1 })).await.status
+            });
+        }
+        tokio::time::sleep(world::ms(10_000)).await;
+        let answered =
+            Vec::from_iter(std::iter::from_fn(|| crowd.try_join_next()).map(Result::unwrap));
+        assert_eq!(answered, [503; 4000 - 5 * 512]);
+
+        assert!(passes_health(&world).await);
+        for verb in ["pause", "resume", "end"] {
+            assert_eq!(ask(&world, &format!("{path}/{verb}"), None, json!({})).await.status, 200);
+        }
+    });
 }

@@ -9,6 +9,8 @@ use object_store::memory::InMemory;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
+use tempfile::TempDir;
+use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
 pub const HOSTS: [NodeId; 5] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
@@ -138,6 +140,8 @@ impl Cell {
 pub struct World {
     cell: Arc<Mutex<Cell>>,
     pub keys: Keys,
+    /// Where the hosts run passes and searches.
+    pub background: Handle,
     began: Instant,
 }
 
@@ -243,18 +247,23 @@ pub fn any_host() -> NodeId {
     HOSTS[fastrand::usize(..HOSTS.len())]
 }
 
-/// Plays one seed: a calm start, a storm, and then a calm in which the cell must become whole again.
-pub async fn play() -> Outcome {
+/// Returns a cell that passes `health`, and the folder of its keys.
+pub async fn start_cell(background: Handle) -> (World, TempDir) {
     let folder = tempfile::tempdir().unwrap();
     let keys = Keys::generate(folder.path(), &[]).unwrap();
-    let world = World { cell: Arc::default(), keys, began: Instant::now() };
+    let world = World { cell: Arc::default(), keys, background, began: Instant::now() };
     for host in HOSTS {
         world.lock().stopped.insert(host, Disk::default());
         world.start(host);
     }
     tokio::spawn(world.clone().run_cores());
     clients::await_health(&world).await;
+    (world, folder)
+}
 
+/// Plays one seed: a calm start, a storm, and then a calm in which the cell must become whole again.
+pub async fn play() -> Outcome {
+    let (world, _keys) = start_cell(Handle::current()).await;
     world.lock().is_stormy = true;
     let users = clients::start(&world);
     tokio::join!(world.inject_faults(), world.inject_faults());
