@@ -19,6 +19,10 @@ So no function was tuned. Only removing exchanges could help.
 
 One thing can be stale. For up to 30 s after a backend's first announcement, another host may leave the mark of protocol version 2 off a spectator's ticket. The edge then tells the client, as it does for any ticket from before the announcement.
 
+**A wrong guess.** We took a thread of its own to be enough. A review found that it shared mutexes with the threads that carry turns: the edges' and the core's statistics, the keys, and who is alive.
+Preempted inside one, it would have held up turns until it ran again. Those threads now skip a report rather than wait, and read the rest without an exclusive lock.
+It still shares short locks with the API's main thread, which can therefore wait for one of its time slices.
+
 ## Options that were not built
 
 - **A status up to 1 s old,** with no further rule. It would issue passes for a match that had just been cut off, and would rarely be reused among 200 matches and four hosts.

@@ -43,7 +43,11 @@ impl Shared {
     }
 
     pub fn report(&self, stats: Stats, foreign_cells: Vec<CellId>) {
-        let before = std::mem::replace(&mut *lock(&self.stats), stats);
+        // A reader of the lowest priority may have been preempted with the lock. The next report makes up for this one.
+        let Ok(before) = self.stats.try_lock().map(|mut it| std::mem::replace(&mut *it, stats))
+        else {
+            return;
+        };
         let longest_slice = Duration::from_micros(self.longest_slice_us.swap(0, Ordering::Relaxed));
         telemetry::publish(before, stats, longest_slice);
         *lock(&self.foreign_cells) = foreign_cells;

@@ -43,6 +43,14 @@ pub struct Board {
     counts: Arc<[(metrics::Counter, Read)]>,
 }
 
+/// Replaces a figure unless it is being read. The reader may have the lowest priority, and the replica thread must not
+/// wait for it. Each figure is posted again within a second.
+fn post<T>(place: &Mutex<T>, figure: T) {
+    if let Ok(mut place) = place.try_lock() {
+        *place = figure;
+    }
+}
+
 impl Board {
     pub fn new() -> Board {
         Board {
@@ -61,9 +69,8 @@ impl Board {
     pub fn publish(&self, stats: Stats, on_surveys: Duration) {
         self.levels.iter().for_each(|(gauge, read)| gauge.set(read(&stats) as f64));
         self.counts.iter().for_each(|(counter, read)| counter.absolute(read(&stats)));
-        *self.latest.lock().expect("no holder panics") = stats;
-        *self.processor_time.lock().expect("no holder panics") =
-            clock::thread_processor_time().saturating_sub(on_surveys);
+        post(&self.latest, stats);
+        post(&self.processor_time, clock::thread_processor_time().saturating_sub(on_surveys));
     }
 
     pub fn processor_time(&self) -> Duration {
@@ -71,7 +78,7 @@ impl Board {
     }
 
     pub fn publish_group_sizes(&self, sizes: Vec<GroupSize>) {
-        *self.group_sizes.lock().expect("no holder panics") = sizes;
+        post(&self.group_sizes, sizes);
     }
 
     pub fn group_sizes(&self) -> Vec<GroupSize> {
@@ -79,7 +86,7 @@ impl Board {
     }
 
     pub fn publish_given_up(&self, hosts: Vec<NodeId>) {
-        *self.given_up.lock().expect("no holder panics") = hosts;
+        post(&self.given_up, hosts);
     }
 
     pub fn given_up(&self) -> Vec<NodeId> {
@@ -87,7 +94,7 @@ impl Board {
     }
 
     pub fn publish_recorded_hosts(&self, hosts: Vec<NodeId>) {
-        *self.recorded_hosts.lock().expect("no holder panics") = Some(hosts);
+        post(&self.recorded_hosts, Some(hosts));
     }
 
     pub fn recorded_hosts(&self) -> Option<Vec<NodeId>> {

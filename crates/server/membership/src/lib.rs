@@ -29,6 +29,7 @@ pub mod machines;
 mod other_cells;
 mod registry;
 mod signed;
+mod snapshots;
 mod tenure;
 mod versions;
 
@@ -47,6 +48,7 @@ pub use registry::{Draft, Registry};
 pub use signed::Secrets;
 pub use versions::Versions;
 
+use arc_swap::ArcSwap;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{ClusterId, FoundingId, NodeId, NodeInfo};
 use std::collections::BTreeMap;
@@ -62,6 +64,8 @@ struct Shared {
     me: NodeInfo,
     /// Readers take a snapshot, so that a thread that carries turns never waits while one reads.
     view: watch::Sender<Arc<View>>,
+    /// The same value. Reading it here takes no lock, for the reason that `snapshots` gives.
+    latest_view: ArcSwap<View>,
     generation: AtomicU64,
     liveness: Liveness,
     lookups: other_cells::Lookups,
@@ -89,8 +93,10 @@ impl Membership {
         let (info, version) = (me.clone(), ironfield_core_membership::entry::NEWCOMER);
         let entry =
             Entry { info, cluster, founding, run, version, has_registry, ..Entry::default() };
+        let view = Arc::new(View::new(entry));
         Membership(Arc::new(Shared {
-            view: watch::Sender::new(Arc::new(View::new(entry))),
+            latest_view: ArcSwap::new(view.clone()),
+            view: watch::Sender::new(view),
             me,
             generation: AtomicU64::new(1),
             liveness: Liveness::default(),
@@ -108,7 +114,7 @@ impl Membership {
 
     /// A snapshot of the view, which later changes do not affect.
     pub fn view(&self) -> Arc<View> {
-        self.0.view.borrow().clone()
+        self.0.latest_view.load_full()
     }
 
     /// Changes the view. `change` returns whether it changed anything that readers should hear of.
@@ -117,7 +123,12 @@ impl Membership {
             view.unix_s = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
             change(view) | view.note_if_alone()
         };
-        if self.0.view.send_if_modified(|view| change(Arc::make_mut(view))) {
+        let is_news = self.0.view.send_if_modified(|view| {
+            let is_news = change(Arc::make_mut(view));
+            self.0.latest_view.store(view.clone());
+            is_news
+        });
+        if is_news {
             self.0.generation.fetch_add(1, Ordering::Release);
         }
     }

@@ -3,6 +3,7 @@
 //! This only guides which node to try first and where to send clients. Nothing that is saved
 //! depends on it, so being out of date costs time and no more.
 
+use crate::snapshots::Snapshots;
 use crate::{Load, Status, lock};
 use ironfield_protocol::{NodeId, NodeInfo};
 use std::collections::{HashMap, HashSet};
@@ -28,17 +29,19 @@ const CALLS_WITHIN: Duration = Duration::from_secs(8);
 #[derive(Default)]
 pub struct Liveness {
     /// The key is an API's URL, because nodes of other cells are known only by that.
-    failed_at: Mutex<HashMap<String, Instant>>,
+    failed_at: Snapshots<HashMap<String, Instant>>,
     /// Those that are no longer suspected because they have called, but have answered no call since one failed.
     one_way: Mutex<HashSet<String>>,
     /// When each last answered that it could not do what was asked, as a host does that is cut off from its cell.
     fell_short_at: Mutex<HashMap<String, Instant>>,
     /// When each last answered, and its quickest answer since the path became warm.
     answers: Mutex<HashMap<String, (Instant, Duration)>>,
-    statuses: Mutex<HashMap<NodeId, Heard>>,
+    statuses: Snapshots<HashMap<NodeId, Heard>>,
+    /// Since when each has been seen to run, and has not called this node's advertised address.
+    calls_awaited_since: Mutex<HashMap<NodeId, Instant>>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Heard {
     status: Status,
     load: Option<Arc<Load>>,
@@ -46,21 +49,26 @@ struct Heard {
     serving_gateways: Vec<NodeId>,
     /// When the node's own latest gossip message arrived.
     gossip_at: Option<Instant>,
-    /// Since when it has been seen to run, and has not called this node's advertised address.
-    call_awaited_since: Option<Instant>,
 }
 
 impl Liveness {
     /// Records whether a call to the API at `url` got an answer.
     pub fn on_call(&self, url: &str, answered: bool) {
-        let mut failed_at = lock(&self.failed_at);
         if answered {
-            failed_at.remove(url);
+            self.clear_failure(url);
             lock(&self.one_way).remove(url);
         } else {
-            failed_at.retain(|_, at| at.elapsed() < TRIED_LAST_FOR);
-            failed_at.insert(url.into(), Instant::now());
+            self.failed_at.change(|failed_at| {
+                failed_at.retain(|_, at| at.elapsed() < TRIED_LAST_FOR);
+                failed_at.insert(url.into(), Instant::now());
+            });
         }
+    }
+
+    /// Returns whether the latest call to `url` had failed.
+    fn clear_failure(&self, url: &str) -> bool {
+        self.failed_at.read().contains_key(url)
+            && self.failed_at.change(|it| it.remove(url).is_some())
     }
 
     /// Has `url` tried after the other hosts that answer, until they have fallen short too.
@@ -72,7 +80,7 @@ impl Liveness {
 
     /// Whether the latest call to `url` failed, and was recent.
     pub fn suspects_url(&self, url: &str) -> bool {
-        lock(&self.failed_at).get(url).is_some_and(|at| at.elapsed() < SUSPECT_FOR)
+        self.failed_at.read().get(url).is_some_and(|at| at.elapsed() < SUSPECT_FOR)
     }
 
     pub fn on_answer_after(&self, url: &str, took: Duration) {
@@ -95,13 +103,13 @@ impl Liveness {
 
     /// Whether the latest call to each of `urls` failed, however long ago.
     pub fn have_all_failed(&self, urls: &[String]) -> bool {
-        let failed_at = lock(&self.failed_at);
+        let failed_at = self.failed_at.read();
         !urls.is_empty() && urls.iter().all(|url| failed_at.contains_key(url))
     }
 
     /// Moves the URLs whose latest call failed to the end, and the latest to fail to the very end.
     pub fn put_failed_last(&self, urls: &mut [String]) {
-        let (failed_at, fell_short_at) = (lock(&self.failed_at), lock(&self.fell_short_at));
+        let (failed_at, fell_short_at) = (self.failed_at.read(), lock(&self.fell_short_at));
         urls.sort_by_key(|url| (failed_at.get(url).copied(), fell_short_at.get(url).copied()));
     }
 
@@ -117,17 +125,17 @@ impl Liveness {
 
     /// What `node` last said, except that a suspected node is not serving.
     pub(crate) fn status(&self, node: &NodeInfo) -> Status {
-        let said = lock(&self.statuses).get(&node.id).map(|heard| heard.status).unwrap_or_default();
+        let said = self.statuses.read().get(&node.id).map(|heard| heard.status).unwrap_or_default();
         Status { serving: said.serving && !self.suspects(node), ..said }
     }
 
     pub(crate) fn on_hearsay(&self, host: NodeId, serving_gateways: Vec<NodeId>) {
-        lock(&self.statuses).entry(host).or_default().serving_gateways = serving_gateways;
+        self.statuses.change(|it| it.entry(host).or_default().serving_gateways = serving_gateways);
     }
 
     /// The status of another gateway, which serves if any of `hosts` says so.
     pub(crate) fn hearsay(&self, hosts: &[NodeInfo], gateway: NodeId) -> Status {
-        let statuses = lock(&self.statuses);
+        let statuses = self.statuses.read();
         let mut heard = hosts.iter().filter_map(|host| statuses.get(&host.id));
         Status {
             serving: heard.any(|it| it.serving_gateways.contains(&gateway)),
@@ -136,38 +144,36 @@ impl Liveness {
     }
 
     pub(crate) fn load(&self, node: NodeId) -> Option<Arc<Load>> {
-        lock(&self.statuses).get(&node)?.load.clone()
+        self.statuses.read().get(&node)?.load.clone()
     }
 
     /// Whether a failure to reach `node` is worth a line in the log, because it is a new one.
     pub(crate) fn is_first_failure(&self, node: NodeId) -> bool {
-        lock(&self.statuses).get(&node).is_none_or(|heard| heard.status.serving)
+        self.statuses.read().get(&node).is_none_or(|heard| heard.status.serving)
     }
 
     pub(crate) fn on_gossip(&self, from: &NodeInfo, status: Status, load: Option<Load>) {
-        let mut statuses = lock(&self.statuses);
-        let heard = statuses.entry(from.id).or_default();
-        (heard.status, heard.load) = (status, load.map(Arc::new));
-        heard.gossip_at = Some(Instant::now());
-        drop(statuses);
-        let mut failed_at = lock(&self.failed_at);
-        let cleared = from.api.as_ref().and_then(|url| failed_at.remove_entry(url));
-        lock(&self.one_way).extend(cleared.map(|(url, _)| url));
+        self.statuses.change(|statuses| {
+            let heard = statuses.entry(from.id).or_default();
+            (heard.status, heard.load) = (status, load.map(Arc::new));
+            heard.gossip_at = Some(Instant::now());
+        });
+        let cleared = from.api.clone().filter(|url| self.clear_failure(url));
+        lock(&self.one_way).extend(cleared);
     }
 
     /// Records that `from` has reached this node at its advertised address.
     pub(crate) fn on_called(&self, from: NodeId) {
-        lock(&self.statuses).entry(from).or_default().call_awaited_since = None;
+        lock(&self.calls_awaited_since).remove(&from);
     }
 
     /// Whether most of the `running` hosts have not called for too long. `others` are the rest, from
     /// which no call is expected. It must be asked regularly.
     pub(crate) fn lacks_calls(&self, running: &[NodeId], others: &[NodeId]) -> bool {
         others.iter().for_each(|&host| self.on_called(host));
-        let mut statuses = lock(&self.statuses);
+        let mut since = lock(&self.calls_awaited_since);
         let is_overdue = |host: &&NodeId| {
-            let since = &mut statuses.entry(**host).or_default().call_awaited_since;
-            since.get_or_insert_with(Instant::now).elapsed() > CALLS_WITHIN
+            since.entry(**host).or_insert_with(Instant::now).elapsed() > CALLS_WITHIN
         };
         2 * running.iter().filter(is_overdue).count() > running.len()
     }
@@ -184,16 +190,18 @@ impl Liveness {
         sent_at: Instant,
         reply: Option<(Status, Option<Load>)>,
     ) {
-        let mut statuses = lock(&self.statuses);
-        let heard = statuses.entry(from).or_default();
-        if heard.gossip_at.is_some_and(|at| at >= sent_at) {
-            return;
-        }
-        let (status, load) = reply.unwrap_or_else(|| {
-            let idle = heard.load.as_ref().map(|it| Load { limits: it.limits, ..Load::default() });
-            (Status { serving: false, ..heard.status }, idle)
-        });
-        (heard.status, heard.load) = (status, load.map(Arc::new));
+        self.statuses.change(|statuses| {
+            let heard = statuses.entry(from).or_default();
+            if heard.gossip_at.is_some_and(|at| at >= sent_at) {
+                return;
+            }
+            let (status, load) = reply.unwrap_or_else(|| {
+                let idle =
+                    heard.load.as_ref().map(|it| Load { limits: it.limits, ..Load::default() });
+                (Status { serving: false, ..heard.status }, idle)
+            });
+            (heard.status, heard.load) = (status, load.map(Arc::new));
+        })
     }
 }
 
@@ -204,7 +212,7 @@ mod tests {
     #[test]
     fn hosts_that_failed_are_tried_last_even_when_they_are_no_longer_suspected() {
         let liveness = Liveness::default();
-        lock(&liveness.failed_at).insert("b".into(), Instant::now() - SUSPECT_FOR);
+        liveness.failed_at.change(|it| it.insert("b".into(), Instant::now() - SUSPECT_FOR));
         liveness.on_call("a", false);
         let mut urls = ["a", "b", "c", "d"].map(String::from);
         liveness.put_failed_last(&mut urls);

@@ -42,7 +42,7 @@ use rustls::{ClientConfig, ServerConfig};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, Weak};
 use std::time::Duration;
 
 pub const TRUST_FILE: &str = "trust.pem";
@@ -106,7 +106,7 @@ pub struct Keys(Arc<Shared>);
 struct Shared {
     dir: PathBuf,
     version: AtomicU64,
-    loaded: Mutex<Loaded>,
+    loaded: RwLock<Loaded>,
     /// Why the latest reload failed, if it did.
     failure: Mutex<Option<String>>,
 }
@@ -189,7 +189,7 @@ impl Keys {
     }
 
     pub fn open(dir: &Path) -> Result<Keys, KeysError> {
-        let loaded = Mutex::new(Loaded::read(dir)?);
+        let loaded = RwLock::new(Loaded::read(dir)?);
         let (version, failure) = (AtomicU64::new(1), Mutex::default());
         let shared = Arc::new(Shared { dir: dir.into(), version, loaded, failure });
         let watched = Arc::downgrade(&shared);
@@ -209,9 +209,9 @@ impl Keys {
     /// Rereads the directory if it has changed. After an error the old keys stay in use.
     pub fn reload(&self) -> Result<(), KeysError> {
         let on_disk = fingerprint(&self.0.dir);
-        if on_disk != lock(&self.0.loaded).fingerprint {
+        if on_disk != self.loaded().fingerprint {
             let loaded = Loaded::read(&self.0.dir)?;
-            *lock(&self.0.loaded) = loaded;
+            *self.0.loaded.write().unwrap_or_else(PoisonError::into_inner) = loaded;
             self.0.version.fetch_add(1, Ordering::Release);
             tracing::info!(dir = %self.0.dir.display(), "reloaded the keys");
         }
@@ -223,13 +223,18 @@ impl Keys {
         self.0.version.load(Ordering::Acquire)
     }
 
+    /// Readers must not wait for each other, since edge threads are among them, and so is a thread of the lowest priority.
+    fn loaded(&self) -> RwLockReadGuard<'_, Loaded> {
+        self.0.loaded.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
     pub fn summary(&self) -> KeysSummary {
-        let digests = lock(&self.0.loaded).digests();
+        let digests = self.loaded().digests();
         KeysSummary { digests, failure: lock(&self.0.failure).clone() }
     }
 
     pub fn tickets(&self) -> TicketKeys {
-        lock(&self.0.loaded).tickets.clone()
+        self.loaded().tickets.clone()
     }
 
     /// The operator's key to the HTTP API, which opens every route.
@@ -239,74 +244,74 @@ impl Keys {
 
     /// The API key to hand out for `scope`. A folder from before there were scopes may have none.
     pub fn scoped_api_key(&self, scope: Scope) -> Option<String> {
-        lock(&self.0.loaded).api.in_use(scope)
+        self.loaded().api.in_use(scope)
     }
 
     /// The names of all accepted API keys. Within each scope, the one to hand out is first.
     pub fn api_key_names(&self) -> Vec<KeyName> {
-        lock(&self.0.loaded).api.names()
+        self.loaded().api.names()
     }
 
     /// The name and scope of the API key `offered`, if it is accepted.
     pub fn identify_api_key(&self, offered: &str) -> Option<KeyName> {
-        lock(&self.0.loaded).api.identify(offered)
+        self.loaded().api.identify(offered)
     }
 
     /// The key that servers without TLS present to each other's HTTP API. It is derived from the
     /// ticket key, which only servers have, and so it is rotated with that key.
     pub fn peer_key(&self) -> String {
-        hex::encode(lock(&self.0.loaded).peer[0])
+        hex::encode(self.loaded().peer[0])
     }
 
     pub fn accepts_peer_key(&self, offered: &str) -> bool {
         blake3::Hash::from_hex(offered)
-            .is_ok_and(|offered| lock(&self.0.loaded).peer.iter().any(|key| offered == *key))
+            .is_ok_and(|offered| self.loaded().peer.iter().any(|key| offered == *key))
     }
 
     /// What the records in etcd are signed with. These too follow from the ticket keys.
     pub fn registry_secrets(&self) -> ironfield_server_membership::Secrets {
-        ironfield_server_membership::Secrets(lock(&self.0.loaded).registry.clone())
+        ironfield_server_membership::Secrets(self.loaded().registry.clone())
     }
 
     /// The access keys that `ironfield store` accepts, of which hosts use the first. They too follow from the
     /// ticket keys.
     pub fn store_keys(&self) -> Vec<StoreKey> {
-        lock(&self.0.loaded).store.clone()
+        self.loaded().store.clone()
     }
 
     /// The private X25519 keys that a datagram client may address.
     pub fn datagram_secrets(&self) -> Vec<[u8; 32]> {
-        lock(&self.0.loaded).datagram.clone()
+        self.loaded().datagram.clone()
     }
 
     /// For WebSocket clients. Ask again for each connection, to follow a rotation.
     pub fn public_tls(&self) -> Arc<ServerConfig> {
-        lock(&self.0.loaded).tls.public.clone()
+        self.loaded().tls.public.clone()
     }
 
     /// The TLS settings for the SDK's clients: TLS 1.3 only, with sessions that any server can
     /// resume.
     pub fn resumable_tls(&self) -> Arc<ServerConfig> {
-        lock(&self.0.loaded).tls.resumable.clone()
+        self.loaded().tls.resumable.clone()
     }
 
     /// For one connection to the HTTP API, which was accepted at the address `local`.
     pub fn api_tls(&self, local: IpAddr) -> ServerConfig {
-        lock(&self.0.loaded).tls.api(local)
+        self.loaded().tls.api(local)
     }
 
     /// When the operator's own certificate expires, if there is one. The cluster's own never do.
     pub fn public_expiry_unix_s(&self) -> Option<i64> {
-        lock(&self.0.loaded).tls.public_expiry_unix_s()
+        self.loaded().tls.public_expiry_unix_s()
     }
 
     pub fn trust(&self) -> Trust {
-        lock(&self.0.loaded).trust.clone()
+        self.loaded().trust.clone()
     }
 
     /// The TLS settings for calling another node's API. They trust only the cluster's authority.
     pub fn api_client_tls(&self) -> Arc<ClientConfig> {
-        lock(&self.0.loaded).tls.api_client.clone()
+        self.loaded().tls.api_client.clone()
     }
 
     /// Whether a certificate that a node once showed is still of an accepted authority.
@@ -315,16 +320,16 @@ impl Keys {
     }
 
     pub(crate) fn node_credentials(&self) -> Arc<NodeCredentials> {
-        lock(&self.0.loaded).tls.node.clone()
+        self.loaded().tls.node.clone()
     }
 
     /// The TLS settings for a caller that must show a certificate of the cluster.
     pub fn peer_server(&self) -> Arc<ServerConfig> {
-        lock(&self.0.loaded).tls.peer_server.clone()
+        self.loaded().tls.peer_server.clone()
     }
 
     pub(crate) fn peer_client(&self) -> (Arc<ClientConfig>, &'static str) {
-        (lock(&self.0.loaded).tls.peer_client.clone(), NODE_NAME)
+        (self.loaded().tls.peer_client.clone(), NODE_NAME)
     }
 }
 
