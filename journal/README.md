@@ -34,6 +34,7 @@ before the first release.
 | [failover](failover.md) | Elections use our own timers and a fixed order of succession. |
 | [failure-detection](failure-detection.md) | Hosts exchange heartbeats, so a dead leader is noticed in 100 ms. |
 | [slowness](slowness.md) | Timeouts follow measured delays, so that slowness causes no election loop. |
+| [shunning](shunning.md) | Threads time their own beats, and the hosts do without a node that is much later than its peers. |
 | [placement](placement.md) | A degraded host costs only itself, and two hosts can found a group. |
 | [cells](cells.md) | A cluster grows by cells, and nothing on a turn's path waits for etcd. |
 | [membership](membership.md) | A process has one view of who is in the cluster. |

@@ -26,3 +26,5 @@ When two leaders die in a row, clients move to another edge sooner, where they m
 
 `no_player_waits_long_at_an_edge_whose_paths_lose_most_packets` gives each path of one machine the stalls of a TCP that backs off. In 500 runs no turn was over 1.74 s late.
 But 240 runs also pass without the fix above, so that model lacks something of the real run, and `lossy-edge-keeps-players` stays open.
+
+The rest was [found later](a-lossy-host-kept-its-own-edges-players.md).

@@ -503,6 +503,10 @@ pub struct NodeStatus {
     pub cpu_ms: u64,
     /// The node's resident memory.
     pub rss_bytes: u64,
+    /// Whether the cell does without the node, because its machine is slow.
+    #[serde(default, with = "OptionalSince::<4>")]
+    #[schemars(with = "bool")]
+    pub shunned: bool,
 }
 
 /// The program that a node runs, and the formats that it speaks.

@@ -39,6 +39,8 @@ mod unlisted;
 #[cfg(feature = "internal")]
 pub mod api;
 #[cfg(feature = "internal")]
+pub mod beat;
+#[cfg(feature = "internal")]
 mod edge_order;
 #[cfg(feature = "internal")]
 pub mod format;

@@ -9,6 +9,7 @@
 //! then opens them again, and resends in order what it has not seen saved. While the connection to
 //! the leader is stalled, the edge may ask a follower to *relay* the feed's turns.
 
+use crate::beat::Beats;
 use crate::client::{Action, SnapshotHeader, Stall};
 use crate::format::{Needs, OptionalSince};
 use crate::line::Sample;
@@ -233,6 +234,8 @@ pub enum ToHost<'a> {
     Overdue { feed: FeedId, turn: TurnNumber },
     /// A player's game says that it has been this many turns behind. It is ignored unless this feed holds the seat.
     Lag { needs: Needs<4>, feed: FeedId, seat: Seat, turns: u16 },
+    /// How promptly this edge's thread runs. It goes to the hosts of its own cell, with each ping.
+    Beats { needs: Needs<4>, beats: Beats },
 }
 
 /// A message from a host to an edge.
@@ -361,6 +364,8 @@ pub enum ToEdge<'a> {
     /// The match's group is sealed, and it is cut off with this many `turns`. The orders that revoked some of its passes
     /// may be lost, so no client is welcomed. This comes just before `Opened`.
     Sealed { needs: Needs<4>, feed: FeedId, turns: TurnNumber },
+    /// Most hosts find these nodes slow, and this edge's own is among them if `is_own`. It is repeated with each `Pong`.
+    Shunned { needs: Needs<4>, nodes: Vec<NodeId>, is_own: bool },
 }
 
 /// Why a host closed a feed.

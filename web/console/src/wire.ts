@@ -157,6 +157,7 @@ export interface NodeStatus {
   groups_led: number;
   groups_held: number;
   rss_bytes: number;
+  shunned?: boolean;
   // These are counters, which start at zero when the node starts.
   cpu_ms: number;
   turns_saved: number;

@@ -23,6 +23,8 @@ enum Preference {
     OtherMachine,
     /// If the nearest edge has failed, these have probably failed with it.
     RestOfLeadersMachine,
+    /// It would ask the client to move on.
+    Shunned,
     NotServing,
 }
 
@@ -33,7 +35,7 @@ pub fn edges(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -> Ve
     let mut is_listed = EdgeAddress::first_of_each_transport(EDGES_MAX);
     preferred.retain(|member| is_listed(&member.info.edge));
     // The serving edges alternate by themselves, since a client will skip the others.
-    let not_serving = preferred.split_off(preferred.partition_point(|it| it.status.serving));
+    let not_serving = preferred.split_off(preferred.partition_point(|it| it.status.is_fit()));
     let mut list = Vec::new();
     keep_neighbours_apart(&mut list, preferred, |member| member.info.place());
     keep_neighbours_apart(&mut list, not_serving, |member| member.info.place());
@@ -47,10 +49,11 @@ fn by_preference(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -
     let mut edges: Vec<_> =
         members.iter().filter(|member| member.info.edge.takes_clients()).collect();
     edges.sort_by_cached_key(|member| order.rank(member.info.id, member.status.edge_threads));
-    let nearest = edges.iter().find(|it| it.status.serving && is_beside_leader(it));
+    let nearest = edges.iter().find(|it| it.status.is_fit() && is_beside_leader(it));
     let nearest = nearest.map(|member| member.info.id);
     edges.sort_by_cached_key(|member| match member {
         _ if !member.status.serving => Preference::NotServing,
+        _ if member.status.shunned => Preference::Shunned,
         _ if hosts().all(|it| it.machine != member.info.machine) => Preference::DedicatedGateway,
         _ if Some(member.info.id) == nearest => Preference::NearestToLeader,
         _ if is_beside_leader(member) => Preference::RestOfLeadersMachine,

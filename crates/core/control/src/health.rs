@@ -12,7 +12,7 @@ mod damage;
 pub mod evidence;
 mod groups;
 mod keys;
-mod nodes;
+pub mod nodes;
 pub mod places;
 pub mod play;
 pub mod problem;

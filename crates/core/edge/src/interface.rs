@@ -173,6 +173,8 @@ pub struct Stats {
     pub congested_threads: usize,
     /// Whether some host of this edge's own cell answers, and hears from the others.
     pub is_cell_reachable: bool,
+    /// Whether the hosts shun this edge's node, because it is slow.
+    pub is_shunned: bool,
 
     // The rest are totals since the edge was made.
     pub turns_received: u64,

@@ -40,12 +40,13 @@ pub use sweep::SWEEP;
 
 use catch_up::{pages, snapshots};
 use client::{advice, alternatives, conn, standby, table};
+use ironfield_protocol::beat::BeatTimer;
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_protocol::{CellId, NodeId, Time};
 use overload::{capacity, debts, gate, pairing, scheduler, strain};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use upstream::{connection, routing};
+use upstream::{connection, routing, verdicts};
 
 /// The whole state of one edge thread. Each module of this crate adds the methods for one subject.
 pub struct Edge {
@@ -75,6 +76,8 @@ pub struct Edge {
 
     upstreams: BTreeMap<NodeId, connection::Upstream>,
     routing: routing::Routing,
+    beats: BeatTimer,
+    shunned: verdicts::Verdicts,
 
     /// How far the current sweep has got.
     sweep: sweep::Sweep,
@@ -113,6 +116,8 @@ impl Edge {
             snapshots: snapshots::Snapshots::new(settings.snapshot_cache_bytes),
             upstreams: BTreeMap::new(),
             routing: routing::Routing::default(),
+            beats: BeatTimer::default(),
+            shunned: verdicts::Verdicts::default(),
             sweep: sweep::Sweep::default(),
             strain: strain::Strain::default(),
             pairing: pairing::Pairing::default(),

@@ -100,6 +100,8 @@ impl Edge {
         let home = self.settings.cell;
         self.routing.is_cell_reachable =
             self.upstreams.values().any(|t| t.cell == home && t.failing_since(now).is_none());
+        self.beats.awake(now);
+        self.shed_if_shunned(now);
         self.follow_those_ahead(now);
         self.sweep_feeds(now, share(self.feeds.span()));
         self.sweep_conns(now, share(self.conns.span()));
@@ -267,6 +269,15 @@ impl Edge {
                 self.routing.cut_off.sent_away_at.insert((feed.match_id, client.role.grant()), now);
                 return Err(NO_LEADER);
             }
+        }
+        // A host on this machine answers however bad its paths are, and may be the last to learn that it has been deposed.
+        let due = feed.next_turn_due().filter(|_| needs_host);
+        if due.is_some_and(|due| now - due.max(client.since) >= RELAYED_FOR_MAX)
+            && self.most_paths_slow_since(now).is_some()
+        {
+            cov_mark::hit!(client_sent_away_from_lossy_paths);
+            self.routing.cut_off.sent_away_at.insert((feed.match_id, client.role.grant()), now);
+            return Err(NO_LEADER);
         }
         if conn.is_a_player() && now - conn.heard_at >= player_silence_max(feed) {
             return Err((CloseReason::TimedOut, "a player must send something every 5 s"));

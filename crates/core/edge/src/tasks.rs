@@ -131,6 +131,12 @@ impl Edge {
     ///
     /// `now` must be read afresh for each call, since that is how the edge learns what work costs.
     pub fn next_task(&mut self, now: Time, out: &mut Vec<u8>) -> Option<Task> {
+        // Only the tasks for inputs and turns are sure to be short.
+        if self.sheddable_since.is_some() {
+            self.beats.excuse(now)
+        } else {
+            self.beats.awake(now)
+        }
         if let Some((id, began)) = self.reading.take()
             && let Some(conn) = self.conns.get_mut_quietly(id)
         {

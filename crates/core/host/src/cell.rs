@@ -21,6 +21,7 @@ pub mod reach;
 pub mod register;
 pub mod sealed_holdings;
 pub mod seals;
+pub mod shunning;
 pub mod status;
 pub mod tombstones;
 pub mod untraced;
@@ -33,6 +34,7 @@ use crate::cell::decisions::Verdict;
 use crate::cell::incarnation::Incarnation;
 use crate::cell::issuer::Issuer;
 use crate::cell::register::Register;
+use crate::cell::shunning::Shunning;
 use crate::cell::status::Status;
 use crate::cell::tombstones::Tombstones;
 use crate::interface::{Config, Member};
@@ -126,6 +128,7 @@ pub struct Cell {
     /// The groups whose last leader is known to have them no longer.
     unheld: BTreeSet<GroupId>,
     pub register: Register,
+    pub shunning: Shunning,
     tombstones: Tombstones,
 }
 
@@ -142,6 +145,7 @@ impl Cell {
             leaders: BTreeMap::new(),
             unheld: BTreeSet::new(),
             register: Register::default(),
+            shunning: Shunning::default(),
             tombstones: Tombstones::default(),
         }
     }
@@ -298,6 +302,7 @@ impl Cell {
 
     pub fn avoids_leading(&self, host: NodeId) -> bool {
         self.get(host).is_some_and(|peer| peer.status.avoid_leading)
+            || self.shunning.is_shunned(host)
     }
 
     pub fn sync_time(&self, host: NodeId) -> Duration {

@@ -26,6 +26,7 @@ use crate::uploader::Uploader;
 use crate::wire::PeerMessage;
 use bytes::Bytes;
 use fastrand::Rng;
+use ironfield_protocol::beat::BeatTimer;
 use ironfield_protocol::{GroupId, MatchId, NodeId, PackedDigest, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -64,6 +65,7 @@ pub struct Context {
     pub cell: Cell,
     pub failure_detector: FailureDetector,
     pub reach: Reach,
+    pub beats: BeatTimer,
     pub formats: Formats,
     pub segments: Segments,
     pub feeds: Feeds,
@@ -110,6 +112,7 @@ impl Context {
             cell: Cell::new(&config),
             failure_detector: FailureDetector::new(config.failure_timeout, now),
             reach: Reach::default(),
+            beats: BeatTimer::default(),
             formats: Formats::new(config.format_max),
             segments: Segments::new(segments),
             feeds: Feeds::default(),
@@ -248,6 +251,10 @@ impl Context {
 
     pub fn is_unreached(&self) -> bool {
         self.unreached.is_some()
+    }
+
+    pub fn is_shunned(&self) -> bool {
+        self.cell.shunning.is_shunned(self.me())
     }
 
     /// Whether this host is being drained or has been given up.

@@ -24,6 +24,7 @@ mod replicas;
 mod seal_events;
 mod sealed_keys;
 mod sealing;
+mod slow_nodes;
 pub mod state;
 mod timelines;
 mod unknown_matches;
@@ -113,6 +114,7 @@ impl Host {
     /// Takes one input. Call [`tick`](Host::tick) afterwards to act on it.
     pub fn handle(&mut self, now: Time, input: Input) {
         self.cx.now = now;
+        self.cx.beats.awake(now);
         self.in_format(|host| host.route(now, input));
     }
 
@@ -165,6 +167,7 @@ impl Host {
     pub fn tick(&mut self, now: Time) {
         self.cx.now = now;
         let cx = &mut self.cx;
+        cx.beats.awake(now);
         cx.formats.review(now, &cx.cell, &mut cx.wal, &mut cx.out);
         self.in_format(|host| host.do_what_is_due(now));
     }
@@ -180,6 +183,7 @@ impl Host {
         self.cx.cell.admit_hosts(now, |register| self.cx.wal.has_saved_register(register));
         self.tend_sealed_groups();
         self.start_over_if_superseded();
+        self.judge_slow_nodes(now >= self.periodic.next_status);
         self.run_periodic_tasks();
         self.suspect_silent_nodes();
         self.replicas.tick(&mut self.cx);

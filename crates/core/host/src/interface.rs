@@ -382,6 +382,8 @@ pub struct Stats {
     pub rooms_followed: u64,
     pub rooms_unarchived: u64,
     pub rooms_on_hold: u64,
+    /// Hosts and gateways that the cell does without, because they are slow.
+    pub nodes_shunned: u64,
     pub segments_missing: u64,
     pub snapshot_cache_bytes: u64,
     /// The memory that is reserved for snapshots on their way to the archive, or taken by them.
@@ -397,6 +399,8 @@ pub struct Stats {
     pub elections: u64,
     /// Times that this host began to suspect another of having died, rightly or not.
     pub suspicions: u64,
+    /// Times that this host found that a node had become shunned.
+    pub shunnings: u64,
     /// Leaderships handed to this host.
     pub handovers: u64,
     /// The total time by which groups' schedules of turns have slipped because of stalls.

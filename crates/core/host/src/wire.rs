@@ -22,7 +22,8 @@ use crate::timeline::data::Timeline;
 use crate::timeline::note::Note;
 use crate::timeline::recent::MinuteStep;
 use ironfield_core_room::ScanResult;
-use ironfield_protocol::format::{Format, FormatError, OptionalSince, Since};
+use ironfield_protocol::beat::Beats;
+use ironfield_protocol::format::{Format, FormatError, Needs, OptionalSince, Since};
 use ironfield_protocol::{Digest, FoundingId, GroupId, MatchId, NodeId};
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -95,6 +96,12 @@ pub enum PeerMessage<'a> {
     SealedKeys(Vec<TiedKey>),
     /// The key group has saved this many keys of a `SealedKeys`, of which this is the last.
     KeysInherited(usize, Digest),
+    /// How promptly the sender's replica thread runs, and the nodes that it accuses of being slow.
+    Beats {
+        needs: Needs<4>,
+        beats: Beats,
+        accused: Vec<NodeId>,
+    },
 }
 
 /// A message about the timelines of one group's matches.

@@ -1,6 +1,7 @@
 //! What a member tells the others about its present state.
 
 use ironfield_protocol::NodeInfo;
+use ironfield_protocol::format::OptionalSince;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -11,6 +12,16 @@ pub struct Status {
     pub serving: bool,
     /// Clients are shared out between a cell's edges in proportion to this.
     pub edge_threads: usize,
+    /// Whether its cell's hosts find it slow, and do without it.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub shunned: bool,
+}
+
+impl Status {
+    /// Whether the cell counts on it for clients and matches.
+    pub fn is_fit(self) -> bool {
+        self.serving && !self.shunned
+    }
 }
 
 /// A host or a gateway, with its latest status.

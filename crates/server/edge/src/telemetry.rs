@@ -10,6 +10,7 @@ macro_rules! edge_metrics {
         pub fn add(a: Stats, b: Stats) -> Stats {
             Stats {
                 is_cell_reachable: a.is_cell_reachable && b.is_cell_reachable,
+                is_shunned: a.is_shunned || b.is_shunned,
                 // Admission uses these, and publishes what it makes of them.
                 spectator_packets: a.spectator_packets + b.spectator_packets,
                 spectators_arrived: a.spectators_arrived + b.spectators_arrived,
@@ -44,6 +45,8 @@ pub fn publish(before: Stats, after: Stats, longest_slice: Duration) {
     let is_cell_reachable =
         f64::from(after.is_cell_reachable) - f64::from(before.is_cell_reachable);
     gauge!("ironfield_edge_threads_in_touch").increment(is_cell_reachable);
+    gauge!("ironfield_edge_threads_shunned")
+        .increment(f64::from(after.is_shunned) - f64::from(before.is_shunned));
     let is_first = before == Stats::default();
     for ((bound_ms, before), after) in
         LATE_BY_MS.iter().zip(before.turns_late).zip(after.turns_late)

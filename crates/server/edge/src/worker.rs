@@ -194,6 +194,9 @@ impl Worker {
     }
 
     fn wait(&mut self, wait: Wait) {
+        if let Wait::Until(time) | Wait::ForHosts(time) | Wait::ForAnybody(time) = wait {
+            self.edge.sleep(clock::now(), time);
+        }
         match wait {
             Wait::Not => {}
             Wait::Until(time) => std::thread::sleep(clock::until(time)),

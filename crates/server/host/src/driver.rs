@@ -207,6 +207,7 @@ impl Driver {
             true => self.core.next_deadline().min(self.peer_connections.deadline()),
             false => Time::ZERO,
         };
+        self.core.sleep(clock::now(), deadline);
         wait_for_events(&mut self.poll, events, self.timer.timeout_for(deadline));
         for event in events.iter() {
             self.peer_connections.ready(event);

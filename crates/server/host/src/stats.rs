@@ -17,13 +17,13 @@ macro_rules! named {
 
 const LEVELS: &[(&str, Read)] = named!("":
     groups_led, groups_followed, groups_recovering, groups_degraded,
-    rooms_led, rooms_followed, rooms_unarchived, rooms_on_hold, segments_missing,
+    rooms_led, rooms_followed, rooms_unarchived, rooms_on_hold, nodes_shunned, segments_missing,
     snapshot_cache_bytes, unarchived_snapshot_bytes,
     oldest_result_wait_seconds, oldest_upload_wait_seconds,
 );
 
 const COUNTS: &[(&str, Read)] = named!("_total":
-    turns_saved, elections, suspicions, handovers, commits, divergences,
+    turns_saved, elections, suspicions, shunnings, handovers, commits, divergences,
     snapshots_accepted, snapshots_rejected, segments_repaired, replicas_replaced,
     matches_archived, matches_cut_off, frames_malformed,
     playerminutes, playerminutes_rough, playerminutes_rough_by_servers,

@@ -34,7 +34,7 @@ const DRAWS_MAX: usize = 2;
 
 fn share(edge: &Member) -> u32 {
     match edge.info.peer_address {
-        _ if !edge.status.serving || !edge.info.edge.takes_clients() => 0,
+        _ if !edge.status.is_fit() || !edge.info.edge.takes_clients() => 0,
         None => GATEWAY_SHARE,
         Some(_) => GATEWAY_SHARE.min(HOST_THREAD_SHARE * edge.status.edge_threads.max(1) as u32),
     }

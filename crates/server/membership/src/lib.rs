@@ -172,7 +172,7 @@ impl Membership {
         let with_load = |Member { info, status }: Member| {
             let is_me = info.id == self.me().id;
             let load = if is_me { Some(own.clone()) } else { self.liveness().load(info.id) };
-            NodeLoad { info, serving: status.serving, load }
+            NodeLoad { info, serving: status.is_fit(), load }
         };
         self.members(status).into_iter().map(with_load).collect()
     }

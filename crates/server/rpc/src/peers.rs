@@ -108,7 +108,8 @@ impl Peers {
 
     /// What this node says about itself in its gossip.
     pub fn own_status(&self) -> Status {
-        Status { serving: self.is_serving(), edge_threads: self.edge.threads() }
+        let shunned = self.edge.stats().is_shunned;
+        Status { serving: self.is_serving(), edge_threads: self.edge.threads(), shunned }
     }
 }
 

@@ -75,6 +75,8 @@ pub struct EdgeDriver {
     /// The true time at which the last iteration of the loop ends.
     busy_until: Time,
     is_tick_due: bool,
+    /// When the next tick is due, by its own clock.
+    next_tick: Time,
     next_to_sample: usize,
     is_wake_planned: bool,
     buffer: Vec<u8>,
@@ -111,6 +113,7 @@ impl EdgeDriver {
             began: Time::ZERO,
             busy_until: Time::ZERO,
             is_tick_due: false,
+            next_tick: Time::ZERO,
             next_to_sample: 0,
             is_wake_planned: false,
             buffer: Vec::new(),
@@ -129,7 +132,7 @@ impl EdgeDriver {
     }
 
     pub fn tick(&mut self, world: &mut World) {
-        self.is_tick_due = true;
+        (self.is_tick_due, self.next_tick) = (true, self.process.now(world) + TICK);
         self.work(world);
         self.process.schedule(TICK, ProcessEvent::TickEdge, world);
     }
@@ -171,6 +174,7 @@ impl EdgeDriver {
             self.set_alarm(world);
             if !self.core.has_backlog() && self.udp.arrived.is_empty() {
                 self.udp.caught_up_at = self.now;
+                self.core.sleep(self.now, self.next_tick);
                 return;
             }
         }

@@ -6,7 +6,7 @@
 use crate::event_queue::{Event, EventQueue, ms};
 use ironfield_core_host::PeerChannel;
 use ironfield_protocol::Time;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// The most machines in a run: sixteen hosts and a gateway.
@@ -18,6 +18,12 @@ pub const OUTSIDE: usize = MACHINES_MAX;
 /// A connection between servers that has carried nothing for this long is dropped, as the real
 /// keepalive would drop it.
 const KEEPALIVE: Duration = Duration::from_secs(3);
+
+/// A lost packet is sent again after this, twice, and then after twice as long each time. It holds up all behind it.
+const RETRANSMIT_AFTER: Duration = ms(50);
+
+/// These take as long as [`KEEPALIVE`], after which a real connection would be dialled again.
+const LOSSES_MAX: u32 = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Owner {
@@ -93,6 +99,8 @@ pub struct Net {
     pub machine_state: [MachineState; OUTSIDE + 1],
     /// How much longer packets take between each machine and the other servers, each way.
     pub lag: [Duration; MACHINES_MAX],
+    /// The percentage of packets that are lost between two servers' machines, the lower one first.
+    pub loss: BTreeMap<(usize, usize), u8>,
     /// How many faults keep other servers from opening connections to each machine.
     firewalls: [u8; MACHINES_MAX],
     /// Until then, many datagrams are lost on every path.
@@ -193,6 +201,13 @@ impl Net {
         let mut due = events.now + events.about(end.delay);
         if is_between_servers(here, there) {
             due += self.lag[here] + self.lag[there];
+            let loss = self.loss.get(&(here.min(there), here.max(there)));
+            let mut losses = 0u32;
+            while losses < LOSSES_MAX && loss.is_some_and(|&percent| events.rng.u8(..100) < percent)
+            {
+                due += RETRANSMIT_AFTER * (1 << losses.saturating_sub(1));
+                losses += 1;
+            }
         }
         end.inbox.push_back((due, packet));
         if !std::mem::replace(&mut end.awaited, true) {

@@ -106,3 +106,24 @@ fn no_player_waits_long_at_an_edge_whose_paths_lose_most_packets() {
     late.reverse();
     assert!((500..=2000).contains(&late[0].0), "{late:?}");
 }
+
+/// Each connection backs off by itself, so a host may hear its peers while its edge does not, or the other way round.
+#[test]
+fn no_player_waits_long_at_a_leader_whose_paths_lose_packets() {
+    cov_mark::check!(client_sent_away_from_lossy_paths);
+    let mut late = Vec::new();
+    for seed in 0..120 {
+        let mut cell = small_cell(5, seed);
+        (cell.edges, cell.heal_at) = ((0..6).collect(), ms(20_000));
+        cell.matches[0].players = vec![Behaviour::Honest; 8];
+        (cell.matches[0].spec.seats, cell.standbys) = (8, seed % 4 == 0);
+        let percent = [15, 30, 60][seed as usize % 3];
+        let lose = |other| fault(4000, Fault::LossyPathTo(other, percent), LEADER, 14_000);
+        cell.faults = (0..6).map(lose).collect();
+        let tally = run(&cell).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        late.push((tally.get("ms late at most, whatever the faults"), seed, percent));
+    }
+    late.sort();
+    late.reverse();
+    assert!((500..=2000).contains(&late[0].0), "{late:?}");
+}

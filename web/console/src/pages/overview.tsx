@@ -126,6 +126,8 @@ function Nodes() {
             <td>
               {isStale ? (
                 UNKNOWN
+              ) : node.shunned && node.state === "ready" ? (
+                <Badge tone="warn">Shunned</Badge>
               ) : (
                 <Badge tone={NODE_TONES[node.state]}>{sentence(node.state)}</Badge>
               )}

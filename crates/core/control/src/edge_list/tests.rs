@@ -8,7 +8,7 @@ fn member(id: u32, machine: &str) -> Member {
     let (id, peer_address) = (NodeId(id), (id < 10).then(String::new));
     let edge = EdgeAddress { node: id, tcp: Some(String::new()), ..EdgeAddress::default() };
     let info = NodeInfo { id, machine: machine.into(), peer_address, edge, ..NodeInfo::default() };
-    Member { info, status: Status { serving: true, edge_threads: 1 } }
+    Member { info, status: Status { serving: true, edge_threads: 1, shunned: false } }
 }
 
 fn of_match(serial: u64) -> EdgeOrder {
@@ -28,6 +28,13 @@ fn the_leaders_machine_comes_first_and_an_edge_that_is_not_serving_comes_last() 
     members[4].status.serving = false;
     let expected = [[1, 2, 11, 3, 4], [1, 3, 11, 2, 4], [11, 2, 1, 3, 4], [11, 3, 1, 2, 4]];
     assert_eq!(lists(&members), expected.map(Vec::from).into());
+}
+
+#[test]
+fn a_shunned_edge_comes_after_the_others_that_serve_though_its_host_leads() {
+    let mut members = [member(1, "a"), member(2, "b"), member(3, "c"), member(4, "d")];
+    (members[0].status.shunned, members[3].status.serving) = (true, false);
+    assert_eq!(lists(&members), [vec![2, 3, 1, 4], vec![3, 2, 1, 4]].into());
 }
 
 #[test]

@@ -86,6 +86,18 @@ fn problem(report: &NodeReport, evidence: &Evidence) -> Option<Problem> {
     Some(name.says(format!("{} {id} {problem}.", if is_host { "Host" } else { "Gateway" })))
 }
 
+/// A shunned host still saves turns and votes, so it makes no other harder to spare.
+pub fn notices(evidence: &Evidence) -> Vec<String> {
+    let notice = |report: &NodeReport| {
+        let id = report.status.info.id;
+        format!(
+            "Node {id} is shunned: its machine is not getting its processor time, so its matches and clients go to \
+             the others. If that lasts, replace the machine."
+        )
+    };
+    evidence.reports.iter().filter(|it| it.status.shunned).map(notice).collect()
+}
+
 /// If a second disk forgot meanwhile, nobody could rule out that a group had gone with the two.
 pub fn none_doubts_its_disk(evidence: &Evidence) -> Vec<Problem> {
     let problem = |(id, _)| {

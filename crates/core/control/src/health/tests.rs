@@ -114,6 +114,15 @@ fn a_sound_cell_has_no_problems() {
 }
 
 #[test]
+fn a_shunned_node_is_named_in_a_notice_and_is_no_problem() {
+    let mut cell = sound_cell();
+    assert_eq!(super::nodes::notices(&cell), [""; 0]);
+    cell.reports[1].status.shunned = true;
+    assert!(super::nodes::notices(&cell).concat().starts_with("Node 2 is shunned"));
+    assert_eq!(cell.problems(), []);
+}
+
+#[test]
 fn an_outage_of_the_archive_is_only_a_notice_until_results_are_overdue_or_fill_the_hosts() {
     fn wait(cell: &mut Evidence, seconds: u64) {
         let it = &mut cell.reports[1].archiving;

@@ -59,7 +59,7 @@ impl Edge {
         {
             self.check_generation(now, key, seat, ticket.generation)?;
         }
-        self.check_is_not_cut_off(now, ticket.match_id, ticket.grant)?;
+        self.check_is_not_cut_off(now, ticket.match_id, ticket.grant, start)?;
         self.displace_holder(now, ticket, greeting.login)?;
         let kind =
             if matches!(ticket.grant, Grant::Seat(_)) { Kind::Player } else { Kind::Spectator };

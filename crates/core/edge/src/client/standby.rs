@@ -86,6 +86,10 @@ impl Standby {
         matches!(self.grant, Grant::Seat(_))
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.active.is_none()
+    }
+
     /// Until when it needs no visit, if it is idle and its match is in this edge's cell, `home`.
     pub fn settled_until(&self, heard_at: Time, home: CellId) -> Option<Time> {
         (self.active.is_none() && self.intent == Intent::Failover && self.match_id.cell() == home)
@@ -104,7 +108,7 @@ struct Active {
     seat: Seat,
     wanted: Wanted,
     since: Time,
-    /// When the suspicion or the last `Fetch` came.
+    /// When the suspicion or the last `Fetch` came. It is in the future during a longer push.
     renewed_at: Time,
     /// The inputs and reports that are not saved yet. They are forwarded again if the leader changes.
     unsaved: Unsaved,
@@ -133,6 +137,7 @@ impl Edge {
     ) -> Result<(), Disconnect> {
         let ticket = self.authenticate(now, id, ticket)?;
         let Ticket { match_id, grant, generation, .. } = ticket;
+        self.shunned.check_takes_standbys(now)?;
         if intent == Intent::Return {
             self.check_knows_leader(match_id)?;
             self.check_keeps_up(now, match_id, Duration::ZERO)?;
@@ -250,6 +255,18 @@ impl Edge {
         }
     }
 
+    /// Pushes turns to those standbys for `extra` longer than after a suspicion, whatever was pushed before.
+    pub(crate) fn push_for_longer(&mut self, now: Time, node: NodeId, extra: Duration) {
+        self.standbys.pushed_at.remove(&node);
+        self.on_suspected(now, node);
+        for &id in self.standbys.by_pass.values() {
+            let standby = self.conns.standby(id).filter(|it| it.primary == Some(node));
+            if let Some(active) = standby.and_then(|it| it.active.as_mut()) {
+                (active.wanted, active.renewed_at) = (Wanted::Pushed, now + extra);
+            }
+        }
+    }
+
     /// Puts a standby on its match's feed, or keeps it there. A new feed begins at `start`.
     fn activate(
         &mut self,
@@ -262,6 +279,11 @@ impl Edge {
         self.scheduler.push(Class::Guest, Work::Write(id), now);
         let standby = self.conns.standby(id).expect("the caller has just seen it");
         if let Some(active) = &mut standby.active {
+            // An alarm asks for a few turns only, and must not cut a longer push short.
+            if now < active.renewed_at {
+                active.wanted = Wanted::Until(TurnNumber::MAX);
+                return Ok(());
+            }
             let is_shed = self.strain.is_behind() && now - active.since >= FAILOVER_MAX;
             active.wanted = if is_shed { Wanted::Until(0) } else { wanted };
             active.renewed_at = now;

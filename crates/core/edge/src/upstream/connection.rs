@@ -3,8 +3,9 @@
 
 use crate::catch_up::fetch_queue::FetchQueue;
 use crate::upstream::slow_path::Path;
+use ironfield_protocol::beat::Beats;
 use ironfield_protocol::client::Action;
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::upstream::{EDGE_HEARTBEAT_INTERVAL, ToHost};
 use ironfield_protocol::{CellId, MatchId, Time, frame};
 use std::time::Duration;
@@ -132,19 +133,29 @@ impl Upstream {
     }
 
     /// Sends a ping with the next batch, if one is due. `home` is the edge's own cell.
-    pub fn ping(&mut self, now: Time, home: CellId) {
+    /// Returns whether it did.
+    pub fn ping(&mut self, now: Time, home: CellId) -> bool {
         // No feed is opened at a host that is cut off, so its recovery must be heard of promptly.
         let is_spare = self.cell != home
             && now - self.fed_at >= SPARE_PING_EVERY
             && self.cut_off_since.is_none();
         let interval = if is_spare { SPARE_PING_EVERY } else { PING_EVERY };
-        if !self.awaits_pong && now - self.pinged_at >= interval {
+        let is_due = !self.awaits_pong && now - self.pinged_at >= interval;
+        if is_due {
             (self.pinged_at, self.awaits_pong) = (now, true);
             self.bytes_before_ping = self.unread_bytes + self.out.len();
             self.send(&ToHost::Ping);
             if self.cell == home && self.path.has_been_late(now) {
                 self.send(&ToHost::Late);
             }
+        }
+        is_due
+    }
+
+    /// Reports the thread's beats with the next batch, if the host is in the edge's own cell, `home`.
+    pub fn report(&mut self, beats: Beats, home: CellId) {
+        if let Some(needs) = Needs::met_by(self.format).filter(|_| self.cell == home) {
+            self.send(&ToHost::Beats { needs, beats });
         }
     }
 

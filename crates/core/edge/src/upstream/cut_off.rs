@@ -9,7 +9,7 @@ use crate::Edge;
 use crate::client::leaving::Disconnect;
 use crate::sweep::{LEADERLESS_FOR_MAX, SWEEP};
 use crate::upstream::connection::PING_EVERY;
-use ironfield_protocol::client::CloseReason;
+use ironfield_protocol::client::{CloseReason, Start};
 use ironfield_protocol::ticket::Grant;
 use ironfield_protocol::{GroupId, MatchId, Time};
 use std::collections::BTreeMap;
@@ -40,19 +40,31 @@ impl CutOff {
 }
 
 impl Edge {
+    /// Since when most hosts of this edge's cell have been slow to answer it, though they are near.
+    pub(crate) fn most_paths_slow_since(&self, now: Time) -> Option<Time> {
+        let home = self.upstreams.values().filter(|it| it.cell == self.settings.cell);
+        let slow = home.clone().filter(|it| it.path.is_short()).filter_map(|it| it.slow_since(now));
+        slow.clone().max().filter(|_| 2 * slow.count() > home.count())
+    }
+
     /// Fails if the holder of this pass should try other edges before it waits at this one.
     pub(crate) fn check_is_not_cut_off(
         &mut self,
         now: Time,
         match_id: MatchId,
         grant: Grant,
+        start: Start,
     ) -> Result<(), Disconnect> {
         let since = match self.routing.leader_of(match_id) {
             Some(leader) => self.upstreams[&leader.host].failing_since(now),
             None => self.routing.cut_off.lost_at.get(&match_id.group()).copied(),
         };
+        // A client that resumes has waited at another edge already.
+        let lossy_since =
+            self.most_paths_slow_since(now).filter(|_| matches!(start, Start::Turn(1..)));
+        let since = since.filter(|&it| now - it >= REFUSES_AFTER).or(lossy_since);
         // A refusal in an earlier outage does not count.
-        let is_refused = since.is_some_and(|since| now - since >= REFUSES_AFTER)
+        let is_refused = since.is_some()
             && self.routing.cut_off.sent_away_at.insert((match_id, grant), now) < since;
         if is_refused { Err(NO_LEADER) } else { Ok(()) }
     }

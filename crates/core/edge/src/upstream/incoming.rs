@@ -53,7 +53,11 @@ impl Edge {
                 return Ok(());
             }
             ToEdge::Paths { prompt, late } => {
-                self.on_paths(host, &prompt, &late);
+                self.on_paths(now, host, &prompt, &late);
+                return Ok(());
+            }
+            ToEdge::Shunned { nodes, is_own, .. } => {
+                self.on_shunned(now, &nodes, is_own);
                 return Ok(());
             }
             // A follower that relays a feed's turns tells of its revocations and withdrawals too.
@@ -218,6 +222,7 @@ impl Edge {
             | ToEdge::Suspects { .. }
             | ToEdge::Pong { .. }
             | ToEdge::Paths { .. }
+            | ToEdge::Shunned { .. }
             | ToEdge::NeedsVersion2 { .. }
             | ToEdge::Revoked { .. }
             | ToEdge::SnapshotWithdrawn { .. }

@@ -6,4 +6,6 @@ mod disbanded;
 mod incoming;
 pub mod routing;
 pub mod second_path;
+mod shunned;
 mod slow_path;
+pub mod verdicts;

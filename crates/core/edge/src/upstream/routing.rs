@@ -89,6 +89,10 @@ impl Edge {
             let state = self.conns.get(conn).map(|conn| &conn.state);
             matches!(state, Some(ConnState::Admitted(client)) if client.since == since)
         };
+        if self.beats.take_news() {
+            let (beats, home) = (self.beats.latest(), self.settings.cell);
+            self.upstreams.values_mut().for_each(|upstream| upstream.report(beats, home));
+        }
         for (&host, upstream) in &mut self.upstreams {
             if upstream.is_dead(now) {
                 self.upstream_closed(now, host);
@@ -100,7 +104,9 @@ impl Edge {
                 upstream.send_now(&fetch);
             }
             let is_own = Some(host) == self.settings.own_host;
-            upstream.ping(now, self.settings.cell);
+            if upstream.ping(now, self.settings.cell) {
+                upstream.report(self.beats.latest(), self.settings.cell);
+            }
             let is_vouched_for = now < self.routing.vouched_for_until
                 && upstream.cell == self.settings.cell
                 && !is_own;

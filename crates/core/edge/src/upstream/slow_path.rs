@@ -24,7 +24,7 @@ const LASTING_FOR: Duration = Duration::from_secs(4);
 const WORTH_TELLING: Duration = SLOW_ROUND_TRIP.saturating_sub(PING_EVERY);
 
 /// A client that stays is asked again after this.
-const ASK_AGAIN_AFTER: Duration = Duration::from_secs(60);
+pub const ASK_AGAIN_AFTER: Duration = Duration::from_secs(60);
 
 /// Clients are asked to move only for this long after a late ping, since the path may have healed.
 const MOVING_FOR: Duration = Duration::from_secs(3);
@@ -60,6 +60,11 @@ impl Path {
             let run = self.run.get_or_insert(Run { began: now, latest: now, pings: 0 });
             (run.latest, run.pings) = (now, run.pings + 1);
         }
+    }
+
+    /// Whether distance alone is not known to make its round trips slow.
+    pub fn is_short(&self) -> bool {
+        self.best.is_none_or(|best| best < SLOW_ROUND_TRIP / 2)
     }
 
     pub fn has_been_late(&self, now: Time) -> bool {
@@ -103,7 +108,7 @@ impl Edge {
     }
 
     /// Takes a host's word on which edges' pings it answers promptly, and which late.
-    pub(crate) fn on_paths(&mut self, host: NodeId, prompt: &[NodeId], late: &[NodeId]) {
+    pub(crate) fn on_paths(&mut self, now: Time, host: NodeId, prompt: &[NodeId], late: &[NodeId]) {
         let Some(upstream) = self.upstreams.get_mut(&host) else { return };
         let others = &self.alternatives.members;
         // The host's own edge needs no network to reach it, so it shows nothing.
@@ -112,7 +117,8 @@ impl Edge {
             voters.filter(|node| nodes.contains(node)).count()
         };
         let is_worse = count(prompt) > count(late);
-        let better = others.iter().filter(|edge| is_worse && prompt.contains(&edge.address.node));
+        let is_better = |node| prompt.contains(&node) && !self.shunned.includes(now, node);
+        let better = others.iter().filter(|edge| is_worse && is_better(edge.address.node));
         upstream.path.better_edges = better.cloned().collect();
     }
 }

@@ -50,6 +50,8 @@ impl Host {
     pub fn received(&self) -> Vec<ToHost<'_>> {
         frame::each(&self.received)
             .map(|body| Format::NEWEST.decode(body.unwrap()).unwrap())
+            // These are a part of each ping.
+            .filter(|message| !matches!(message, ToHost::Beats { .. }))
             .collect()
     }
 
@@ -430,6 +432,7 @@ impl Rig {
             | ToHost::SlowReader { .. }
             | ToHost::Overdue { .. }
             | ToHost::Lag { .. }
+            | ToHost::Beats { .. }
             | ToHost::Relay { .. }
             | ToHost::CheckGroup { .. } => return,
         };

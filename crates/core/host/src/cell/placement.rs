@@ -89,7 +89,7 @@ pub fn members(
 }
 
 /// Chooses the best host for one more replica of a group that has replicas on `beside`. Among
-/// equally distant hosts, one that edges reach wins, and then the one with the least `burden`.
+/// equally distant hosts, one that edges reach and that is not shunned wins, and then the one with the least `burden`.
 pub fn spare<K: Ord>(
     cell: &Cell,
     now: Time,
@@ -116,7 +116,8 @@ pub fn spare_except<K: Ord>(
             // same host.
             let load = (u64::from(peer.status.rooms_held) + 100) * rng.u64(100..150);
             let closeness = closeness(cell, beside, &peer.member)?;
-            Some(((closeness, peer.status.unreached, burden(id), load), id))
+            let is_poor = peer.status.unreached || cell.shunning.is_shunned(id);
+            Some(((closeness, is_poor, burden(id), load), id))
         })
         .min()
         .map(|(_, id)| id)

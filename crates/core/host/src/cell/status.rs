@@ -23,7 +23,7 @@ pub struct Status {
     pub sync_time: Duration,
     /// Its round trip to the nearest host that it hears.
     pub least_round_trip: Duration,
-    /// It should lead only if no other host can: it is configured so, or cannot use its API or the archive.
+    /// It should lead only if no other host can: it is configured so, is shunned, or cannot use its API or the archive.
     pub avoid_leading: bool,
     pub rooms_led: u32,
     pub rooms_held: u32,

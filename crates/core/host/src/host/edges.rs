@@ -84,7 +84,9 @@ impl Host {
                 cx.reach.on_ping(edge, cx.now);
                 let connected = cx.cell.is_connected(cx.now) && !self.is_cut_off_with_its_zone();
                 self.cx.out.edge(edge, &ToEdge::Pong { connected });
+                self.tell_of_shunned(edge);
             }
+            Ok(ToHost::Beats { beats, .. }) => self.on_edge_beats(edge, beats),
             Ok(ToHost::Late) => cx.out.edge(edge, &cx.reach.on_late(edge, cx.now)),
             Ok(ToHost::Heartbeat) => {
                 if let Some(origin) = cx.feeds.origin_of(edge) {

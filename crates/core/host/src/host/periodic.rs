@@ -152,6 +152,7 @@ impl Host {
             sync_time: self.cx.wal.sync_time(self.cx.now),
             avoid_leading: self.cx.config.avoid_leading
                 || self.cx.is_api_unreachable
+                || self.cx.is_shunned()
                 || self.cx.uploader.standing.is_aside(),
             rooms_led: load,
             rooms_held: (stats.rooms_led + stats.rooms_followed) as u32,

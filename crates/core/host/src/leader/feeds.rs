@@ -223,6 +223,7 @@ impl Leading<'_> {
             | ToHost::Open { .. }
             | ToHost::Ping
             | ToHost::Late
+            | ToHost::Beats { .. }
             | ToHost::Heartbeat
             | ToHost::Relay { .. }
             | ToHost::CheckGroup { .. } => {}

@@ -37,6 +37,8 @@ enum Reason {
     Leaving,
     /// Its disk is slow or full, its network is slow, or no edge reaches it.
     Degraded,
+    /// The other hosts find its machine slow.
+    Shunned,
     /// The host that should lead the group is able to again.
     Rebalance,
 }
@@ -80,6 +82,8 @@ impl Leading<'_> {
             Reason::Leaving
         } else if self.cx.should_not_lead() {
             Reason::Degraded
+        } else if self.cx.is_shunned() {
+            Reason::Shunned
         } else {
             Reason::Rebalance
         }
@@ -109,10 +113,15 @@ impl Leading<'_> {
             return (cell.is_settled(now, home) && !has_stalled && !is_catching_up).then_some(home);
         }
         // Hosts whose disks are all about as slow would otherwise pass the group round and round.
-        let is_any_help = |&host: &NodeId| {
-            reason == Reason::Leaving
-                || self.cx.is_unreached()
-                || cell.sync_time(host) <= NEGLIGIBLE.max(cell.sync_time(cell.me) / 2)
+        let is_any_help = |&host: &NodeId| match reason {
+            Reason::Leaving => true,
+            Reason::Shunned => {
+                !cell.shunning.is_shunned(host) && cell.sync_time(host) <= HOME_SYNC_MAX
+            }
+            _ => {
+                self.cx.is_unreached()
+                    || cell.sync_time(host) <= NEGLIGIBLE.max(cell.sync_time(cell.me) / 2)
+            }
         };
         let able = members.voters.iter().copied().filter(is_ready).filter(is_any_help);
         // Among equally good hosts the first is chosen, which keeps the order of succession.
@@ -137,5 +146,8 @@ impl Leading<'_> {
 /// The first voter in the order of succession that does not avoid leading, or else the first of
 /// all.
 fn preferred_leader(voters: &[NodeId], cell: &Cell) -> Option<NodeId> {
-    voters.iter().copied().min_by_key(|&host| cell.avoids_leading(host))
+    voters
+        .iter()
+        .copied()
+        .min_by_key(|&host| (cell.shunning.is_shunned(host), cell.avoids_leading(host)))
 }

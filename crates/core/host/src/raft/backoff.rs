@@ -14,7 +14,7 @@ const BACKOFF_RESET_AFTER: Duration = Duration::from_secs(60);
 /// How soon one replica may next try a handover, for each reason. It outlives the leader's term,
 /// since a handover ends the term whether it works or not.
 #[derive(Default)]
-pub struct HandoverBackoff(pub [Backoff; 3]);
+pub struct HandoverBackoff(pub [Backoff; 4]);
 
 #[derive(Default)]
 pub struct Backoff {

@@ -4,12 +4,13 @@
 //! holding each message back until what it promises is on disk. It also drops the messages that the
 //! crate would trust but that no correct peer sends.
 
+mod ousting;
 mod pacing;
 
 use crate::context::Context;
 use crate::group::command::Command;
 use crate::ids::BatchNumber;
-use crate::raft::backoff::HandoverBackoff;
+use crate::raft::backoff::{Backoff, HandoverBackoff};
 use crate::raft::catch_up::{LIVE_WINDOW, RecentSum};
 use crate::raft::election::ElectionTimer;
 use crate::raft::log::{Body, Entry, HardState, Log};
@@ -79,6 +80,8 @@ pub struct Consensus {
     /// Whether the current or last election was a handover, which the old leader asked for.
     pub handed_over: bool,
     pub handover_backoff: HandoverBackoff,
+    /// When it may next try to oust a shunned leader.
+    ousting_backoff: Backoff,
     /// When this replica became the leader. The fields below matter only while it leads.
     leading_since: Option<Time>,
     /// When it last sent its followers an entry or a heartbeat.
@@ -125,6 +128,7 @@ impl Consensus {
             new_entries: RecentSum::default(),
             handed_over: false,
             handover_backoff: HandoverBackoff::default(),
+            ousting_backoff: Backoff::default(),
             leading_since: None,
             last_sent: cx.now,
             answered: BTreeMap::new(),
@@ -386,7 +390,7 @@ impl Consensus {
         }
         let ahead = self.ahead_in_line(cx.me());
         let place = ahead.filter(|&voter| Some(voter) != self.last_leader).count() as u32;
-        let reluctance = if cx.should_not_lead() { RELUCTANT_STEPS } else { 0 };
+        let reluctance = if cx.should_not_lead() || cx.is_shunned() { RELUCTANT_STEPS } else { 0 };
         let response_time = || cx.cell.quorum_response_time(cx.now, &self.members);
         self.timer.due(place, reluctance, response_time).max(cx.unsure_until)
     }
@@ -401,6 +405,7 @@ impl Consensus {
             } else if self.timer.is_in_overtime(cx.now) {
                 cov_mark::hit!(election_outlasted_its_fixed_time);
             }
+            self.oust_shunned_leader(cx);
             return;
         }
         debug_assert!(self.unapplied_changes() <= 1, "a leader's members are several changes old");

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use ironfield_core_control::health::evidence::Evidence;
 use ironfield_core_control::health::problem::texts_and_names;
 use ironfield_core_control::health::report::NodeReport;
-use ironfield_core_control::health::{archiving, play};
+use ironfield_core_control::health::{archiving, nodes, play};
 use ironfield_protocol::NodeInfo;
 use ironfield_protocol::api::Cluster;
 use ironfield_server_rpc::resource::Resource;
@@ -55,7 +55,7 @@ impl Rpc for CheckHealth {
             problem_names,
             play: Some(play::of(&evidence, node.busy_ratio())),
             untraced_loss,
-            notices: archiving::notices(&evidence),
+            notices: [archiving::notices(&evidence), nodes::notices(&evidence)].concat(),
             key_digests: node.keys.summary().digests,
             nodes: evidence.reports.into_iter().map(|report| report.status).collect(),
         })

@@ -62,6 +62,7 @@ impl Rpc for GetReport {
             elections: core.elections,
             cpu_ms: usage.cpu.as_millis() as u64,
             rss_bytes: usage.rss_bytes,
+            shunned: edge.is_shunned,
         };
         let now = ironfield_server_net::clock::unix_s().cast_signed();
         let view = node.membership.view();

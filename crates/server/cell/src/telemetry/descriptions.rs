@@ -168,6 +168,10 @@ const COUNTERS: &[Description] = &[
         "Raft entries committed; each holds one turn of every match in a group",
     ),
     ("ironfield_elections_total", "Elections that this host won after a leader was lost"),
+    (
+        "ironfield_shunnings_total",
+        "Times that this host learnt that a node of its cell had become shunned",
+    ),
     ("ironfield_suspicions_total", "Times that another host was silent for the failure timeout"),
     ("ironfield_handovers_total", "Times that another leader handed a group to this host"),
     ("ironfield_replicas_replaced_total", "Replicas rebuilt on another host"),
@@ -263,6 +267,10 @@ const GAUGES: &[Description] = &[
     ),
     ("ironfield_edge_upstreams", "Connections from edge threads to hosts"),
     (
+        "ironfield_edge_threads_shunned",
+        "Edge threads that send their clients elsewhere, because this node is shunned",
+    ),
+    (
         "ironfield_edge_threads_in_touch",
         "Edge threads that are connected to a working host of their cell",
     ),
@@ -303,6 +311,10 @@ const GAUGES: &[Description] = &[
     (
         "ironfield_oldest_upload_wait_seconds",
         "How long the oldest ended match, snapshot or piece of evidence has waited for the archive",
+    ),
+    (
+        "ironfield_nodes_shunned",
+        "Hosts and gateways that the cell does without, because they are slow",
     ),
     (
         "ironfield_rooms_on_hold",

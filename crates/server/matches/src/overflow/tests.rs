@@ -14,7 +14,7 @@ fn cell(cell: u16, gateways: u32) -> Arc<[Member]> {
         let (machine, peer_address) = (id.to_string(), (n < 5).then(String::new));
         let cell = CellId(cell);
         let info = NodeInfo { id, cell, machine, peer_address, edge, ..NodeInfo::default() };
-        Member { info, status: Status { serving: true, edge_threads: 1 } }
+        Member { info, status: Status { serving: true, edge_threads: 1, shunned: false } }
     };
     (0..5 + gateways).map(member).collect()
 }

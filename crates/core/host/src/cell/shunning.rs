@@ -1,0 +1,244 @@
+//! Decides which nodes are so slow that the cell should do without them.
+//!
+//! Every replica thread and edge thread [reports its late beats](ironfield_protocol::beat) to every host. A host
+//! *accuses* a node that is late, and much later than its peers, if those have the time to take over its work. A
+//! node that most hosts accuse is *shunned*: it loses its groups and its clients, and gets no new ones. It keeps
+//! its replicas and its votes, and leads where no other host can, so a wrong verdict costs only time.
+
+use crate::ids::EdgeId;
+use ironfield_protocol::beat::Beats;
+use ironfield_protocol::{NodeId, Time};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+/// A node is slow from this lateness on, which one that loses a third of its time reaches in about a second.
+/// Once it is shunned, half as much will do.
+const SLOW_FROM: u32 = 24;
+
+/// It must also be this many times as late as the median of its peers. In a cell that is late throughout, nothing is gained by a move.
+const TIMES_AS_LATE: u32 = 3;
+
+/// No verdict may be expected to make the peers' threads busier than this, in percent.
+const BUSY_MAX: u32 = 95;
+
+/// A verdict is lifted if they have been busier than that for this long all the same, as after a death.
+const TOO_BUSY_FOR: Duration = Duration::from_secs(5);
+
+/// A report or an accusation counts for this long. Both are repeated every 150 ms or sooner.
+const FRESH_FOR: Duration = Duration::from_millis(1000);
+
+/// While a node has been silent for this long, its clients may be crowding some edges more than others.
+const BURST_AFTER: Range<Duration> = Duration::from_millis(350)..Duration::from_secs(5);
+
+/// How long a node stays shunned after it was last slow. That doubles with each relapse.
+const TERM: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(320);
+
+/// A verdict is a relapse if the last has ended less than this ago.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
+
+/// A node is compared with the worst that the others have been in this time. Otherwise the last to recover from
+/// a bad moment of the whole cell would stand out, and two that are slow by turns would trade their clients for ever.
+const WORST_KEPT_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Thread {
+    Replica,
+    Edge(EdgeId),
+}
+
+/// A node's present or last verdict.
+struct Verdict {
+    since: Time,
+    term: Duration,
+    until: Time,
+    too_busy_since: Option<Time>,
+}
+
+#[derive(Default)]
+pub struct Shunning {
+    reports: BTreeMap<(NodeId, Thread), (Beats, Time)>,
+    reported_at: BTreeMap<NodeId, Time>,
+    /// The nodes that each other host accuses, and when it said so.
+    accusations: BTreeMap<NodeId, (Vec<NodeId>, Time)>,
+    /// Each node's greatest recent lateness, and when it had that.
+    worst: BTreeMap<NodeId, (u8, Time)>,
+    verdicts: BTreeMap<NodeId, Verdict>,
+    /// The nodes that this host accuses.
+    pub accused: Vec<NodeId>,
+    pub shunned: Vec<NodeId>,
+    /// Whether something has been heard that should be reviewed at once.
+    pub has_news: bool,
+}
+
+/// The cell's hosts that have not been given up, each with whether it is well apart from any verdict.
+pub type Hosts = BTreeMap<NodeId, bool>;
+
+/// The nodes that have lately reported, each with the worst of its threads' figures.
+struct Nodes<'a> {
+    beats: BTreeMap<NodeId, Beats>,
+    hosts: &'a Hosts,
+}
+
+impl Nodes<'_> {
+    /// The nodes that would take over this one's work: the other well hosts, or the other gateways if there are any.
+    fn peers(&self, node: NodeId, except: &[NodeId]) -> Vec<NodeId> {
+        let kind =
+            if self.kin(node) > 1 && !self.hosts.contains_key(&node) { None } else { Some(&true) };
+        let is_peer =
+            |it: &NodeId| *it != node && !except.contains(it) && self.hosts.get(it) == kind;
+        self.beats.keys().copied().filter(is_peer).collect()
+    }
+
+    /// How many nodes of its kind there are, with itself.
+    fn kin(&self, node: NodeId) -> usize {
+        let is_another_gateway = |it: &&NodeId| **it != node && !self.hosts.contains_key(it);
+        match self.hosts.contains_key(&node) {
+            true => self.hosts.len(),
+            false => 1 + self.beats.keys().filter(is_another_gateway).count(),
+        }
+    }
+
+    /// Whether this many peers are enough: most of the hosts, or half of the gateways.
+    fn are_enough(&self, node: NodeId, peers: usize) -> bool {
+        2 * peers >= self.kin(node) + usize::from(self.hosts.contains_key(&node))
+    }
+}
+
+/// The median of one figure, or the greater of the two in the middle.
+fn median(peers: &[NodeId], figure: impl Fn(&NodeId) -> u8) -> u32 {
+    let mut figures = Vec::from_iter(peers.iter().map(figure));
+    figures.sort_unstable();
+    figures.get(figures.len() / 2).map_or(0, |&it| it.into())
+}
+
+impl Shunning {
+    pub fn on_beats(&mut self, now: Time, node: NodeId, thread: Thread, beats: Beats) {
+        self.reports.insert((node, thread), (beats, now));
+        self.reported_at.insert(node, now);
+        self.has_news |= u32::from(beats.lateness) >= SLOW_FROM && !self.accused.contains(&node);
+    }
+
+    pub fn on_accusation(&mut self, now: Time, host: NodeId, accused: Vec<NodeId>) {
+        self.has_news |= accused.iter().any(|node| !self.shunned.contains(node));
+        self.accusations.insert(host, (accused, now));
+    }
+
+    pub fn is_shunned(&self, node: NodeId) -> bool {
+        self.shunned.contains(&node)
+    }
+
+    pub fn shunned_since(&self, node: NodeId) -> Option<Time> {
+        self.is_shunned(node).then(|| self.verdicts[&node].since)
+    }
+
+    /// Brings `accused` and `shunned` up to date.
+    pub fn review(&mut self, now: Time, hosts: &Hosts) {
+        self.has_news = false;
+        self.reports.retain(|_, (_, at)| now - *at < FRESH_FOR);
+        self.accusations.retain(|host, (_, at)| now - *at < FRESH_FOR && hosts.contains_key(host));
+        let mut nodes = Nodes { beats: BTreeMap::new(), hosts };
+        for (&(node, _), (beats, _)) in &self.reports {
+            let worst = nodes.beats.entry(node).or_default();
+            (worst.lateness, worst.busy) =
+                (worst.lateness.max(beats.lateness), worst.busy.max(beats.busy));
+        }
+        self.reported_at.retain(|_, at| now - *at < BURST_AFTER.end);
+        self.worst.retain(|_, (_, at)| now - *at < WORST_KEPT_FOR);
+        for (&node, beats) in &nodes.beats {
+            let worst = self.worst.entry(node).or_default();
+            *worst = (beats.lateness, now).max(*worst);
+        }
+        self.extend_verdicts(now, &nodes);
+        self.accused = self.accuse(now, &nodes);
+        self.count_accusations(now, &nodes);
+    }
+
+    fn worst(&self, node: &NodeId) -> u8 {
+        self.worst.get(node).map_or(0, |it| it.0)
+    }
+
+    fn is_slow(&self, node: NodeId, nodes: &Nodes) -> bool {
+        let lateness = nodes.beats.get(&node).map_or(0, |it| u32::from(it.lateness));
+        let lateness = if self.is_shunned(node) { 2 * lateness } else { lateness };
+        lateness >= SLOW_FROM
+            && lateness
+                >= TIMES_AS_LATE * median(&nodes.peers(node, &self.shunned), |it| self.worst(it))
+    }
+
+    /// Whether a node has just fallen silent, other than one that is only slow to report.
+    fn may_be_in_a_burst(&self, now: Time) -> bool {
+        let mut silent =
+            self.reported_at.iter().filter(|&(_, &at)| BURST_AFTER.contains(&(now - at)));
+        silent.any(|(node, _)| u32::from(self.worst(node)) < SLOW_FROM)
+    }
+
+    fn extend_verdicts(&mut self, now: Time, nodes: &Nodes) {
+        for &node in &self.shunned {
+            let is_slow = self.is_slow(node, nodes);
+            let is_too_busy =
+                median(&nodes.peers(node, &self.shunned), |it| nodes.beats[it].busy) > BUSY_MAX;
+            let verdict = self.verdicts.get_mut(&node).expect("each shunned node has one");
+            if is_slow {
+                verdict.until = now + verdict.term;
+            }
+            verdict.too_busy_since = verdict.too_busy_since.or(Some(now)).filter(|_| is_too_busy);
+        }
+    }
+
+    /// Takes the slow nodes and the shunned, from the worst on, for as long as the cell has room. A node takes
+    /// the place of a shunned one only if it is twice as late.
+    fn accuse(&self, now: Time, nodes: &Nodes) -> Vec<NodeId> {
+        let stays = |node: &&NodeId| {
+            let Verdict { until, too_busy_since, .. } = self.verdicts[node];
+            now < until && too_busy_since.is_none_or(|since| now - since < TOO_BUSY_FOR)
+        };
+        let old = self
+            .shunned
+            .iter()
+            .filter(stays)
+            .map(|it| (Reverse(2 * u32::from(self.worst(it))), *it));
+        let new = nodes
+            .beats
+            .iter()
+            .filter(|&(&node, _)| !self.is_shunned(node) && self.is_slow(node, nodes))
+            .filter(|_| !self.may_be_in_a_burst(now));
+        let mut suspects =
+            Vec::from_iter(old.chain(new.map(|(&node, it)| (Reverse(it.lateness.into()), node))));
+        suspects.sort_unstable();
+        let mut accused = Vec::new();
+        for (_, node) in suspects {
+            let (working, left) =
+                (nodes.peers(node, &self.shunned), nodes.peers(node, &accused).len());
+            let sharers = working.len() + usize::from(!self.is_shunned(node));
+            let busy = median(&working, |it| nodes.beats[it].busy);
+            let has_time = left >= sharers || busy as usize * sharers <= BUSY_MAX as usize * left;
+            if nodes.are_enough(node, left) && has_time {
+                accused.push(node);
+            }
+        }
+        accused.sort_unstable();
+        accused
+    }
+
+    fn count_accusations(&mut self, now: Time, nodes: &Nodes) {
+        let mut counts = BTreeMap::<NodeId, usize>::new();
+        for &node in self.accusations.values().flat_map(|it| &it.0).chain(&self.accused) {
+            *counts.entry(node).or_default() += 1;
+        }
+        counts.retain(|_, count| 2 * *count > nodes.hosts.len());
+        let before = std::mem::replace(&mut self.shunned, counts.into_keys().collect());
+        self.verdicts.retain(|node, it| now - it.until < RELAPSE_WITHIN || before.contains(node));
+        for &node in self.shunned.iter().filter(|node| !before.contains(node)) {
+            let lateness = Vec::from_iter(nodes.beats.iter().map(|(id, it)| (id.0, it.lateness)));
+            tracing::warn!(%node, ?lateness, "shunning a slow node");
+            let term = self.verdicts.get(&node).map_or(TERM.start, |it| TERM.end.min(2 * it.term));
+            let verdict = Verdict { since: now, term, until: now + term, too_busy_since: None };
+            self.verdicts.insert(node, verdict);
+        }
+        for node in before.iter().filter(|node| !self.shunned.contains(node)) {
+            tracing::info!(%node, "no longer shunning a node");
+        }
+    }
+}
