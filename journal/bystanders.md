@@ -2,7 +2,7 @@
 
 **The problem.** When a machine with 3,000 rooms and 20,000 clients died, the other players' commands had a p99 of 160 to 280 ms, against an aim of 130. The report's figure also counted some hit players, and pooled five seconds.
 
-**The result.** The report now judges true bystanders, second by second. Over UDP their worst second is much better. **Over TLS the servers' 16 cores are full before the fault, and the aim is still missed.**
+**The result.** The report now judges true bystanders, second by second. **Every burst row still misses, and [the last runs](#the-last-runs) show no gain over fd37aaa1.** Over UDP only the first second misses. Over TLS the servers' 16 cores are full before the fault.
 
 ## The measure
 
@@ -56,10 +56,32 @@ So no line shows one change alone. Times are in milliseconds.
 - **Crowds.** One overdue caller used to begin pairs, and after a failover there always is one, since players open new standbys. It now takes 100.
 - **The sweep** used to unsettle a player whose turn was queued, which was then written to apart. Such a player now stays settled. Skipping its visit instead could have starved its timeouts.
 - **Prompt inputs.** A thread slept for 7 ms and also wrote to a host at most each 7 ms, so an early wake-up made an input wait for both. Halving the second took about 4 ms off the calm seconds over UDP, for 104.8 µs a match-turn against 103.5.
-- **Pairs stay.** Without them the full TLS cell had 105 and 48 violations against 9, and its bystanders were later in all but the first second. Over UDP no second has their mark any more, which is a p99 near 200.
+- **Pairs stay.** Without them the full TLS cell had 105 and 48 violations against 9, and its bystanders were later in all but the first second.
 - **Searches** now rule out a match with few, short ASCII names without copying them.
 - **Moves over 2 s** were not kept. They probably explain the bots' lag falling from 33 ms to 9 in the first second, and part of the 137. But a hit player's signals and uploads would wait that much longer, and a match may drop a seat after 1 s.
   It is the next thing to try, with a bound from the match's settings.
+
+## The last runs
+
+One run each, in this order, on one machine with 32 cores, with the workloads' own ages and spectators. All but the second were cut to end 10 s after the fault. fd37aaa1's servers were played by c8554496's bots, and ded82380 had its own.
+That build has other changes too, such as protocol version 3.
+
+| Row | Servers | Bystanders' first second; their later ones | The old figure | Gap p99 | Join p99 | Bots' cores in the first second | Violations | Waited, s |
+|---|---|---|---|---|---|---|---|---|
+| `burst-udp` | fd37aaa1 | 247; 116 to 125 | 220 | 320 | 1,024 | 13.9 | 0 | 2 |
+| `burst-udp` | ded82380 | 238; 115 to 128 | 210 | 335 | 1,440 | 14.7 | 0 | 2 |
+| `burst-tls` | fd37aaa1 | 293; 217 to 229 | 262 | 375 | 1,251 | 15.2 | 1 | 5 |
+| `burst-tls` | ded82380 | 395; 241 to 313 | 328 | 548 | 2,080 | 13.7 | 150 | **79** |
+| `burst-full`, 54,468 players | ded82380 | 128; 115 to 119 | 124 | 301 | 40,653 | 10.1 | 304 | 2 |
+| `cold-tls` | ded82380 | 306; 155 to 306 | 278 | 1,768 | 2,150 | 14.5 | 4 | 6 |
+
+**The shortened runs' gain over UDP did not hold.** There most spectators were still waiting for their searches, so few joined in the burst. Here the bots use 14.7 of their 16 cores in that second, and the servers 13.
+We did not separate the bots' lateness from the servers'. The new `burst-tls` run lost much time to other tenants, so it neither shows a regression nor rules one out.
+
+With searches out of the way, replica threads take 1.9 cores and not 3.4. Over TLS the edges take 10.8 before the fault, 8.9 of them in the kernel, and wait for 6.2 more. The servers use 14.2 in all.
+
+In `burst-full` the bystanders were on time, but spectators waited up to 40 s and some creates got no answer. The row creates its matches from replays during the measured time, and retries thousands that are refused.
+We suspect that this fills the API or the load tester's own matchmaker, and did not trace it.
 
 ## TLS on a core
 
