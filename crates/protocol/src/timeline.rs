@@ -110,6 +110,8 @@ pub enum Blame {
     Device,
     /// On the player's side. The servers cannot tell whether it was the line or the device.
     Player,
+    /// The servers have no evidence that points to one side alone.
+    Unknown,
 }
 
 /// A wait of the whole match for this turn.
@@ -190,8 +192,10 @@ pub enum Cause {
     Room,
     /// The player's edge was late or failed.
     Edge,
-    /// The servers were on time, so it was the player's line or device.
+    /// The player's line or device. The servers watched it begin, and were sound.
     Player,
+    /// The servers have no evidence that points to one side alone.
+    Unknown,
 }
 
 /// A seat's measurements over some time. Those of its line are null if it was not connected.

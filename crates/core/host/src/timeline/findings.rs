@@ -226,7 +226,7 @@ impl SeatView<'_> {
             }
             // One lost packet can cause a short stall, and leave no sign in the samples.
             Cause::Player if wait.len_ms() < NOTICED_LAG_MS => (Kind::ShortStall, Blame::Player),
-            Cause::Player => (Kind::GameHung, Blame::Device),
+            Cause::Player | Cause::Unknown => (Kind::GameHung, Blame::Device),
         };
         let absence = absence.unwrap_or_default();
         let is_players = blame != Blame::Servers;

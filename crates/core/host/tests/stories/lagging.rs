@@ -35,6 +35,47 @@ fn a_lagging_replica_does_not_hold_its_group_up_over_a_segment_that_is_lost() {
 }
 
 #[test]
+fn a_lagging_replica_does_not_hold_up_voters_that_it_has_never_heard_of() {
+    for knows_a_learner in [false, true] {
+        let mut cell = Cell::new(3);
+        let (id, [a, b, lagging]) = cell.play();
+        let [wiped, damaged] = [4, 5].map(NodeId);
+        cell.disks.insert(damaged, Disk::default());
+        cell.start(damaged);
+        cell.run_ms(5000);
+        if !knows_a_learner {
+            cell.cut_off.insert(lagging);
+        }
+        cell.call(a, Call::GiveUp { host: b, given_up: true }).unwrap();
+        while !cell.possible_members(if knows_a_learner { lagging } else { a }, id).contains(&damaged)
+        {
+            cell.run_ms(1);
+        }
+        cell.cut_off.insert(lagging);
+        cell.run_ms(5000);
+        cell.disks.insert(wiped, Disk::default());
+        cell.start(wiped);
+        cell.run_ms(3000);
+        cell.call(a, Call::GiveUp { host: a, given_up: true }).unwrap();
+        cell.run_ms(12_000);
+        let mut members = cell.possible_members(damaged, id);
+        members.sort();
+        assert_eq!(members, [lagging, wiped, damaged]);
+
+        let segment = first_lacked(&cell, damaged, lagging);
+        [wiped, damaged].into_iter().for_each(|host| cell.stop(host));
+        cell.disks.insert(wiped, Disk::default());
+        cell.disks.get_mut(&damaged).unwrap().segments.remove(&segment).unwrap();
+        [wiped, damaged].into_iter().for_each(|host| cell.start(host));
+        cell.cut_off.clear();
+        let turns = cell.turns.len();
+        cell.run_ms(10_000);
+        assert_ne!(cell.raft_leaders(id), [], "the group elects no leader");
+        assert!(cell.turns.len() > turns + 10, "the match stands still");
+    }
+}
+
+#[test]
 fn a_lagging_replica_votes_for_an_active_peer_that_wants_a_segment() {
     let mut cell = Cell::new(3);
     let (_, [a, b, lagging]) = cell.play();

@@ -1,8 +1,8 @@
 //! Checks the timeline that goes to the archive with a match, against the times at which its turns were written.
 
+use super::blame::unix_ms;
 use super::model::MatchModel;
 use super::{Oracle, Verdict, require};
-use crate::edge::UNIX_S;
 use crate::scenario::FaultMode;
 use ironfield_core_host::timeline::data::Timeline;
 use ironfield_protocol::timeline::{Blame, Cause, FindingKind, TimelineReport};
@@ -29,7 +29,9 @@ impl Oracle {
         if self.fault_mode == FaultMode::OneAtATime {
             self.judge(misses_no_stall(&self.models[room], timeline));
         }
-        if self.timelines_tallied.contains(&room) {
+        let is_new = !self.timelines_tallied.contains(&room);
+        self.check_blame(room, &report, is_new);
+        if !is_new {
             return;
         }
         self.timelines_tallied.push(room);
@@ -71,13 +73,10 @@ impl Oracle {
         ] {
             tally.add(name, report.findings.iter().filter(|it| it.kind == kind).count() as u64);
         }
-        let blamed = report.findings.iter().filter(|it| it.blame != Blame::Servers);
+        let blamed = report.findings.iter();
+        let blamed = blamed.filter(|it| !matches!(it.blame, Blame::Servers | Blame::Unknown));
         tally.add("findings that blame a player", blamed.count() as u64);
     }
-}
-
-fn unix_ms(time: Time) -> u64 {
-    1000 * UNIX_S + time.as_nanos() / 1_000_000
 }
 
 fn calls_no_stall_smooth(report: &TimelineReport) -> Verdict {

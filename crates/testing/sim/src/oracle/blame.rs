@@ -1,0 +1,122 @@
+//! Checks whom a timeline blames, against the faults and the misbehaviour that the run really had.
+
+use super::{Oracle, Verdict, require};
+use crate::edge::UNIX_S;
+use ironfield_protocol::timeline::{Blame, Cause, TimelineReport};
+use ironfield_protocol::{Seat, Time};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+/// The servers may take this long to recover from a fault that is over, and a game to catch up.
+const RECOVERY_MS: u64 = 5000;
+
+/// A stall is dated by its report, and counts from the turn before it. So it may seem to miss its cause by this much.
+const MISDATED_MS: u64 = 1500;
+
+/// Whose trouble it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Culprit {
+    Servers,
+    /// The line or the game of this seat in that match.
+    Player(usize, Seat),
+    /// The lines of all players.
+    Lines,
+}
+
+/// Each trouble of a run, with its time in Unix milliseconds.
+#[derive(Default)]
+pub struct Troubles(Vec<(Culprit, RangeInclusive<u64>)>);
+
+pub(super) fn unix_ms(time: Time) -> u64 {
+    1000 * UNIX_S + time.as_nanos() / 1_000_000
+}
+
+impl Troubles {
+    pub fn add(&mut self, culprit: Culprit, from: Time, lasts: Duration) {
+        let lasts_ms = lasts.as_millis().min(u32::MAX.into()) as u64;
+        self.0.push((culprit, unix_ms(from)..=unix_ms(from) + lasts_ms + RECOVERY_MS));
+    }
+
+    fn has(&self, culprit: Culprit, time: &RangeInclusive<u64>) -> bool {
+        self.0.iter().any(|(it, during)| {
+            *it == culprit
+                && during.start().saturating_sub(MISDATED_MS) <= *time.end()
+                && time.start() <= during.end()
+        })
+    }
+}
+
+/// What a timeline says of one stall or finding.
+struct Claim {
+    /// It is `None` if the timeline says that it does not know.
+    culprit: Option<Culprit>,
+    time: RangeInclusive<u64>,
+}
+
+impl Oracle {
+    /// Fails the run if a stall or a finding names a party that had no trouble at the time.
+    pub(super) fn check_blame(&mut self, room: usize, report: &TimelineReport, is_new: bool) {
+        for (seat, line) in (0..=u8::MAX).map(Seat).zip(&report.seats) {
+            for stall in &line.stalls {
+                let culprit = match stall.cause {
+                    Cause::Room | Cause::Edge => Some(Culprit::Servers),
+                    Cause::Player => Some(Culprit::Player(room, seat)),
+                    Cause::Unknown => None,
+                };
+                let claim = Claim { culprit, time: stall.from_unix_ms..=stall.until_unix_ms };
+                let is_right = self.is_right(&claim, report);
+                let name = match (culprit, is_right) {
+                    (None, _) => "stalls of unknown cause",
+                    (_, true) => "stalls with the right cause",
+                    (_, false) => "stalls with a wrong cause",
+                };
+                self.tally.add(name, is_new.into());
+                self.judge(verdict(is_right, room, seat, stall));
+            }
+        }
+        for finding in &report.findings {
+            let Some(seat) = finding.seat else { continue };
+            let culprit = match finding.blame {
+                Blame::Servers => Some(Culprit::Servers),
+                Blame::Line | Blame::Device | Blame::Player => Some(Culprit::Player(room, seat)),
+                Blame::Unknown => None,
+            };
+            let time = finding.from_unix_ms.unwrap_or(0)..=finding.until_unix_ms.unwrap_or(u64::MAX);
+            let is_right = self.is_right(&Claim { culprit, time }, report);
+            let name = match (culprit, is_right) {
+                (None, _) => "findings about a seat with unknown blame",
+                (_, true) => "findings about a seat with the right blame",
+                (_, false) => "findings about a seat with a wrong blame",
+            };
+            self.tally.add(name, is_new.into());
+            self.judge(verdict(is_right, room, seat, finding));
+        }
+    }
+
+    fn is_right(&self, Claim { culprit, time }: &Claim, report: &TimelineReport) -> bool {
+        let has = |culprit| self.troubles.has(culprit, time);
+        match *culprit {
+            None => true,
+            // Servers also hand over and stall with no fault. `invents_no_stall` checks the room's stalls.
+            Some(Culprit::Servers) => {
+                let changes = report.leaders.iter().skip(1).map(|it| it.from_unix_ms);
+                let mut own = changes.chain(report.stalls.iter().map(|it| it.until_unix_ms));
+                let around = time.start().saturating_sub(MISDATED_MS)..=*time.end();
+                has(Culprit::Servers) || own.any(|at_ms| around.contains(&at_ms))
+            }
+            Some(player) => has(player) || has(Culprit::Lines),
+        }
+    }
+}
+
+fn verdict(is_right: bool, room: usize, seat: Seat, claim: &impl std::fmt::Debug) -> Verdict {
+    if std::env::var_os("BLAME_COUNT").is_some() {
+        if !is_right {
+            println!("WRONG {room} {seat:?} {claim:?}");
+        }
+        return Ok(());
+    }
+    require("timeline", is_right, || {
+        format!("a party that had no trouble is blamed, for {seat:?} of match {room}: {claim:?}")
+    })
+}
