@@ -257,6 +257,23 @@ test("a timeline names hosts that were down, and a connection that broke on a ba
   }
 });
 
+test("a timeline says so when the cause of a stall is unknown", async (t) => {
+  const { page, open } = await start(t);
+  const unknown = { from_unix_ms: 30_000, until_unix_ms: 32_000, blame: "unknown", seat: 0 } as const;
+  await withTimeline(page, ({ findings }) => {
+    for (const kind of ["connection_lost", "short_stall", "long_stall", "silent"] as const) {
+      findings.push({ ...NO_DETAILS, ...unknown, kind });
+    }
+  });
+  await open();
+  const findings = page.locator(".findings li", { hasText: "Cause unknown" });
+  await findings.nth(3).waitFor();
+  for (const words of await findings.allInnerTexts()) {
+    assert.match(words, /The servers cannot tell on whose side the cause was/);
+    assert.doesNotMatch(words, /no fault of their own|server failed|game hung/);
+  }
+});
+
 test("a timeline calls neither a stranger's play smooth, nor a match that has just frozen", async (t) => {
   const { hosts, page, open, play } = await start(t);
   await play();

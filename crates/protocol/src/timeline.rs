@@ -81,9 +81,11 @@ pub enum FindingKind {
     ConnectionLost,
     /// The player waited for turns, and its line was losing or delaying packets.
     LineStall,
-    /// The player waited for under a second, and neither the servers nor its line show why.
+    /// The player waited for under a second, and nothing that was measured then shows why.
     ShortStall,
-    /// The same for a longer wait.
+    /// The player waited for longer, and the servers cannot tell on whose side the cause was.
+    LongStall,
+    /// The player waited for a second or more, though the servers and its line were sound.
     GameHung,
     /// The player's game got turns faster than it played them.
     GameBehind,

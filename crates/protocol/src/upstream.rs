@@ -230,7 +230,7 @@ pub enum ToHost<'a> {
     Stall { feed: FeedId, seat: Seat, stall: Stall, left_late: bool },
     /// The first turn that the seat's player was sent does not follow from its link. It is ignored unless this feed holds the seat.
     OtherHistory { feed: FeedId, seat: Seat },
-    /// The edge has waited so long for this turn that its players stall.
+    /// The edge has waited so long for this turn that its players stall, or is sending them away before it.
     Overdue { feed: FeedId, turn: TurnNumber },
     /// A player's game says that it has been this many turns behind. It is ignored unless this feed holds the seat.
     Lag { needs: Needs<4>, feed: FeedId, seat: Seat, turns: u16 },

@@ -75,6 +75,7 @@ impl Leader {
             orders: VecDeque::new(),
             receipts: VecDeque::new(),
             unconfirmed_notes: VecDeque::new(),
+            closed_connections: Vec::new(),
             pings_owed: Vec::new(),
             reserved: BTreeMap::new(),
             maintenance: Maintenance::new(cx),
@@ -241,10 +242,13 @@ impl Leader {
                 _ => {}
             }
         }
+        let handed_over_at = self.handover.as_ref().map(|it| it.began);
         let Some(led) = self.led(slot) else { return };
         led.subscribers.send(turn, cx);
         let since = std::mem::replace(&mut led.saved_at, saved_at);
         let unseen_close_ms = led.unseen_close_ms.take();
+        // A successor may have served the turn at any time since the handover began.
+        let served_at = handed_over_at.map_or(served_at, |it| it.min(served_at));
         let waited = unseen_close_ms.map_or(served_at - since, |closed_ms| {
             Duration::from_millis(cx.unix_ms_at(served_at).saturating_sub(closed_ms))
         });
@@ -427,6 +431,7 @@ impl Leading<'_> {
             _ => {}
         }
         self.confirm_notes(index);
+        self.confirm_closed_connections();
         self.send_owed_pings();
         self.announce_revocations(index);
         self.send_receipts(index);

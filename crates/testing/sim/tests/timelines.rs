@@ -2,7 +2,7 @@
 
 mod script;
 
-use ironfield_sim::{Behaviour, Fault, Planned, Tally, Target, Transport};
+use ironfield_sim::{Behaviour, Fault, Hang, Planned, Tally, Target, Transport};
 use script::*;
 
 const RUNS: u64 = 6;
@@ -159,4 +159,17 @@ fn a_game_that_keeps_up_is_not_behind_at_any_rate() {
         assert_eq!(tally.get("timelines checked"), 2);
         assert_eq!(tally.get("findings that blame a player"), 0, "at {turn_hz} turns a second");
     }
+}
+
+/// The successor serves the turns that wait for the leader's disk. The leader applies them only once that is back.
+#[test]
+fn a_stall_does_not_outlast_a_handover_from_a_leader_whose_disk_hangs() {
+    let tally = sweep(3, 36, |cell, step| {
+        (cell.edges, cell.matches, cell.heal_at) = (vec![0, 1, 2], vec![duel(30)], ms(12_000));
+        cell.faults = vec![
+            fault(7000, Fault::StallPathTo(step as usize % 3), LEADER, 4000),
+            fault(8000, Fault::HangDisk(Hang::Everything), LEADER, 520 + 20 * (step / 3)),
+        ];
+    });
+    assert!(tally.get("handovers in timelines") > 0, "{tally}");
 }

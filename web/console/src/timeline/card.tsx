@@ -10,7 +10,7 @@ import { Stale } from "../parts/stale.js";
 import { isOver, type MatchStatus } from "../wire.js";
 import { lengthMs, type Connection, type Period, type SeatTimeline } from "./wire.js";
 import type { Finding, SeatStall, Span, Stall, Timeline } from "./wire.js";
-import { BLAMES, inWords, TRANSPORTS } from "./words.js";
+import { BLAME_TONES, BLAMES, inWords, TRANSPORTS } from "./words.js";
 
 /** A line is sampled this often. */
 const SAMPLE_MS = 5000;
@@ -22,7 +22,12 @@ const FINDINGS_LISTED = 6;
 const FULL_ROUND_TRIP_MS = 100;
 const FULL_LOSS_PERCENT = 20;
 
-const CAUSES = { room: "the whole match", edge: "the edge", player: "line or device" };
+const CAUSES = {
+  room: "the whole match",
+  edge: "the edge",
+  player: "line or device",
+  unknown: "cause unknown",
+};
 
 /** What is said when there are no findings. */
 const VERDICTS = {
@@ -178,7 +183,7 @@ function Findings({ findings, verdict }: { findings: Finding[]; verdict: Verdict
       )}
       {findings.slice(0, listed).map((it) => (
         <li>
-          <Badge tone={it.blame === "servers" ? "bad" : "warn"}>{BLAMES[it.blame]}</Badge>
+          <Badge tone={BLAME_TONES[it.blame]}>{BLAMES[it.blame]}</Badge>
           <p>{inWords(it)}</p>
         </li>
       ))}

@@ -15,7 +15,7 @@ export interface Timeline {
   seats: SeatTimeline[];
 }
 
-export type Blame = "servers" | "line" | "device" | "player";
+export type Blame = "servers" | "line" | "device" | "player" | "unknown";
 
 export interface Finding {
   kind:
@@ -29,6 +29,7 @@ export interface Finding {
     | "connection_lost"
     | "line_stall"
     | "short_stall"
+    | "long_stall"
     | "game_hung"
     | "game_behind"
     | "silent"
@@ -56,7 +57,7 @@ export interface Stall extends Period {
 
 export interface SeatStall extends Stall {
   player: string | null;
-  cause: "room" | "edge" | "player";
+  cause: "room" | "edge" | "player" | "unknown";
   disconnected: boolean;
 }
 

@@ -10,12 +10,26 @@ export const BLAMES: Record<Blame, string> = {
   line: "Player's line",
   device: "Player's device",
   player: "Player's side",
+  unknown: "Cause unknown",
 };
+
+export const BLAME_TONES = {
+  servers: "bad",
+  line: "warn",
+  device: "warn",
+  player: "warn",
+  unknown: "idle",
+} as const satisfies Record<Blame, string>;
 
 /** After a quicker failover the next turn is on time, and only connections were lost. */
 const FREEZE_MS_MIN = 250;
 
-const NOT_OURS = "The servers saw no fault of their own.";
+/** What the servers can say of their own part. */
+function ourPart({ blame }: Finding): string {
+  if (blame === "servers") return "A server failed at that moment.";
+  if (blame === "unknown") return "The servers cannot tell on whose side the cause was.";
+  return "The servers saw no fault of their own.";
+}
 
 /** Such as "for 2.0 s at 18:40:02, and at least 3 more times". */
 function extent({ from_unix_ms: from, until_unix_ms: until, times }: Finding): string {
@@ -30,10 +44,10 @@ function signs({ loss_percent: loss, round_trip_ms: roundTripMs }: Finding): str
 }
 
 function absence(who: string, it: Finding): string {
-  const { blame, reconnected, dropped_unix_ms: dropped, paused } = it;
+  const { reconnected, dropped_unix_ms: dropped, paused } = it;
   return [
     `${who} lost their connection ${extent(it)}.`,
-    blame === "servers" ? " A server failed at that moment." : ` ${NOT_OURS}`,
+    ` ${ourPart(it)}`,
     signs(it),
     paused ? " The match paused for them." : "",
     dropped === null ? " They were not dropped" : ` They were dropped at ${timeOfDay(dropped)}`,
@@ -64,15 +78,17 @@ export function inWords(it: Finding): string {
     case "connection_lost":
       return absence(who, it);
     case "line_stall":
-      return `${waited} ${NOT_OURS}${signs(it)}`;
+      return `${waited} ${ourPart(it)}${signs(it)}`;
     case "short_stall":
-      return `${waited} ${NOT_OURS} A lost packet or a slow frame would explain it.`;
+      return `${waited} ${ourPart(it)} A lost packet or a slow frame would explain it.`;
+    case "long_stall":
+      return `${waited} ${ourPart(it)}${signs(it)}`;
     case "game_hung":
-      return `${waited} ${NOT_OURS} The line shows none either, so the game probably hung.`;
+      return `${waited} ${ourPart(it)} The line shows none either, so the game probably hung.`;
     case "game_behind":
-      return `The game of ${who} fell ${duration(it.lag_ms!)} behind ${extent({ ...it, until_unix_ms: null })}. It got turns faster than it played them.`;
+      return `The game of ${who} fell ${duration(it.lag_ms!)} behind ${extent({ ...it, until_unix_ms: null })}. ${it.blame === "unknown" ? ourPart(it) : "It got turns faster than it played them."}`;
     case "silent":
-      return `${who} sent no hashes ${extent(it)}, though their connection was open. Their game hung, or their line was dead.`;
+      return `${who} sent no hashes ${extent(it)}, though their connection was open. ${it.blame === "unknown" ? ourPart(it) : "Their game hung, or their line was dead."}`;
     case "long_path":
       return `${who} had a round trip of ${it.round_trip_ms} ms, which delayed each of their commands.`;
     case "never_came":

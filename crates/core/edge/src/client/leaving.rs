@@ -29,6 +29,7 @@ impl Edge {
     /// Asks every client to move to one of `edges`, and admits no more.
     pub fn drain(&mut self, now: Time, edges: Vec<EdgeAddress>) {
         self.draining = true;
+        self.feeds.keys().into_iter().for_each(|key| self.report_overdue_turn(key));
         let message = ServerMessage::Move { edges };
         for id in (0..self.conns.span()).map(ConnId) {
             let Some(conn) = self.conns.get_mut(id) else { continue };
@@ -41,6 +42,13 @@ impl Edge {
 
     /// Disconnects a client: frees its place, and queues a `Bye` behind its other notices.
     pub(crate) fn disconnect(&mut self, now: Time, id: ConnId, why: CloseReason, detail: &str) {
+        if matches!(why, CloseReason::Unreachable | CloseReason::Overloaded)
+            && let Some(client) = self.conns.client(id)
+            && matches!(client.role, Role::Player(_))
+        {
+            let key = client.feed;
+            self.report_overdue_turn(key);
+        }
         self.release(now, id);
         let Some(conn) = self.conns.get_mut(id) else { return };
         if why == CloseReason::Displaced {

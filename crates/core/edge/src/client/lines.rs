@@ -152,7 +152,8 @@ impl Edge {
         }
     }
 
-    /// Tells the leader, once, that the feed's next turn is overdue. Its players may report that stall at another edge.
+    /// Tells the leader, once, that the feed's next turn is overdue or that this edge is sending players away. They
+    /// may report that stall at another edge.
     pub(crate) fn report_overdue_turn(&mut self, key: FeedKey) {
         let feed = &mut self.feeds[key];
         let turn = feed.ring.next();

@@ -4,7 +4,7 @@ use crate::group::command::Slot;
 use crate::group::state::Hosted;
 use crate::leader::absentees::Gone;
 use crate::leader::state::Leading;
-use crate::timeline::note::{Absence, Arrival, Note};
+use crate::timeline::note::{Absence, Arrival, Comeback, Note};
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::smoothness::is_stall;
 use ironfield_protocol::{Seat, TurnNumber};
@@ -12,6 +12,9 @@ use std::time::Duration;
 
 /// A closed connection is noted only after this long. By then a `Leave` or an outcome that came just before is saved.
 const GOODBYE_SAVED_WITHIN_MS: u64 = 300;
+
+/// An edge reports a silence that is longer than this, so a longer wait for a hash is no sign of a dead line.
+const UNSEEN_GAP_MAX: Duration = Duration::from_secs(8);
 
 /// How a seat came to have no connection.
 #[derive(Clone, Copy)]
@@ -25,14 +28,26 @@ pub(super) enum Loss {
 }
 
 impl Leading<'_> {
-    /// Takes a connection that has been given a seat, which `replaced` held until now.
-    pub(super) fn on_seated(&mut self, slot: Slot, seat: Seat, conn: u64, replaced: Option<u64>) {
+    /// Takes a connection that has been given a seat, which `replaced` held until now. If its client has
+    /// yet to log in, `starts_at` is the first turn that it needs, which is 0 if it has no world.
+    pub(super) fn on_seated(
+        &mut self,
+        slot: Slot,
+        (seat, conn): (Seat, u64),
+        replaced: Option<u64>,
+        starts_at: Option<TurnNumber>,
+    ) {
         let (Some(hosted), Some(led)) = (self.state.get(slot), self.leader.led(slot)) else {
             return;
         };
         let Some(needs) = Needs::met_by(self.cx.formats.in_use) else { return };
         let now_ms = self.cx.unix_ms_at(self.cx.now);
         let generation = hosted.room.pass_generation(seat);
+        let line = self.cx.timelines.get(hosted.id).and_then(|it| it.seats.get(seat.index()));
+        let last = line.and_then(|it| it.troubles.arrivals.last());
+        let played = hosted.room.reported_turn(seat);
+        let lacks_world = starts_at.zip(played).is_some_and(|(first, played)| first <= played)
+            && last.is_some_and(|it| it.generation == generation);
         if led.subscribers.places[seat].arrived.replace(generation) != Some(generation) {
             let player = hosted.room.player(seat).map(String::from);
             let arrival = Box::new(Arrival { generation, at_ms: now_ms, player });
@@ -40,15 +55,48 @@ impl Leading<'_> {
         }
         let absentees = &mut led.subscribers.absentees;
         absentees.unseen.remove(seat);
+        absentees.without_world.remove(&seat);
         if let Some(old) = replaced.filter(|&old| old != conn) {
             absentees.replaced.insert(seat, (old, now_ms));
         }
-        let Some(Gone { conn: old, absence, noted }) = absentees.gone.remove(&seat) else { return };
+        let Gone { conn: old, absence, noted } = match absentees.gone.remove(&seat) {
+            Some(gone) => gone,
+            // Nobody saw the former client go. It was gone at the latest when its next hash was due.
+            None if lacks_world => {
+                let (place, spec) = (&led.subscribers.places[seat], hosted.room.spec());
+                let due = played.unwrap_or(0) + spec.hash_every_turns;
+                let turn = due.min(hosted.room.turns());
+                let gap = (led.period * (hosted.room.turns() - turn)).min(UNSEEN_GAP_MAX);
+                let absence = Absence {
+                    from_ms: now_ms.saturating_sub(gap.as_millis() as u64 + 1),
+                    turn,
+                    noticed_ms: now_ms.saturating_sub(1),
+                    is_edge_at_fault: place.was_edge_lost_since(turn, spec),
+                    is_inferred: true,
+                    ..Absence::default()
+                };
+                Gone { conn: replaced, absence, noted: None }
+            }
+            None => return,
+        };
         let gap = Duration::from_millis(now_ms.saturating_sub(absence.from_ms));
         let is_felt =
-            old != Some(conn) && hosted.expects_turns() && is_stall(gap, led.period, false);
+            old != Some(conn) && hosted.expects_turns() && is_stall(gap, led.period, lacks_world);
         if noted.is_some() || is_felt && hosted.room.whereabouts().expected.contains(seat) {
-            self.note_absence(hosted, seat, Absence { until_ms: Some(now_ms), ..absence }, false);
+            let comeback = if lacks_world { Comeback::WithoutWorld } else { Comeback::Resumed };
+            let absence = Absence { until_ms: Some(now_ms), comeback, ..absence };
+            absentees.without_world.extend(lacks_world.then_some((seat, absence)));
+            self.note_absence(hosted, seat, absence, false);
+        }
+    }
+
+    /// Takes a login which shows that the seat's client is not the one that it had before.
+    pub(super) fn on_new_game(&mut self, slot: Slot, seat: Seat) {
+        if let (Some(hosted), Some(led)) = (self.state.get(slot), self.leader.led(slot))
+            && let Some(absence) = led.subscribers.absentees.without_world.remove(&seat)
+        {
+            let absence = Absence { comeback: Comeback::NewGame, ..absence };
+            self.note_absence(hosted, seat, absence, false);
         }
     }
 
@@ -74,12 +122,18 @@ impl Leading<'_> {
             turn,
             noticed_ms: now_ms,
             is_edge_at_fault: matches!(loss, Loss::EdgeLost)
-                || place.was_edge_lost_around(turn, hosted.room.spec()),
+                || place.was_edge_lost_since(turn, hosted.room.spec()),
             ..Absence::default()
         };
         let absentees = &mut led.subscribers.absentees;
         if !matches!(loss, Loss::Replaced(_)) {
             absentees.gone.insert(seat, Gone { conn: Some(conn), absence, noted: None });
+            if !absence.is_edge_at_fault
+                && let Some(sequencer) = &led.sequencer
+            {
+                let next_turn = sequencer.turns_closed();
+                self.leader.closed_connections.push((slot, seat, next_turn));
+            }
         } else if let Some(&(old, replaced_ms)) = absentees.replaced.get(&seat)
             && old == conn
             && absence.from_ms < replaced_ms
@@ -88,6 +142,32 @@ impl Leading<'_> {
             (absence.noticed_ms, absence.until_ms) = (replaced_ms - 1, Some(replaced_ms));
             absence.has_paused_the_match = hosted.room.whereabouts().awaited.contains(seat);
             self.note_absence(hosted, seat, absence, false);
+        }
+    }
+
+    /// Notes each closed connection as soon as its room has saved a later turn. That shows that the room was sound, and
+    /// would have had the player's goodbye. A later leader could not tell the absence from one that a failover began.
+    pub(super) fn confirm_closed_connections(&mut self) {
+        let Some(needs) = Needs::met_by(self.cx.formats.in_use) else {
+            return self.leader.closed_connections.clear();
+        };
+        let state = self.state;
+        for (slot, seat, turn) in std::mem::take(&mut self.leader.closed_connections) {
+            let (Some(hosted), Some(led)) = (state.get(slot), self.leader.led(slot)) else {
+                continue;
+            };
+            let gone = led.subscribers.absentees.gone.get(&seat);
+            let Some(&Gone { absence, noted: None, .. }) = gone else { continue };
+            if hosted.is_over() || !hosted.room.whereabouts().expected.contains(seat) {
+                continue;
+            }
+            if hosted.room.turns() > turn {
+                // The player may yet be back in time, so no minute is rough so far.
+                let note = Note::Absent { needs, seat, absence: Box::new(absence), is_felt: false };
+                self.cx.timelines.note(self.cx.now, hosted.id, note);
+            } else {
+                self.leader.closed_connections.push((slot, seat, turn));
+            }
         }
     }
 

@@ -112,7 +112,11 @@ impl Leading<'_> {
                 }
             }
             ToHost::Login { seat, login, .. } if subscribers.holder(seat) == Some(feed) => {
+                let is_new_game = sequencer.is_later_login(seat, login);
                 sequencer.log_in(seat, login);
+                if is_new_game {
+                    self.on_new_game(slot, seat);
+                }
             }
             ToHost::LateLink { seat, next_turn, link, .. }
                 if subscribers.holder(seat) == Some(feed) =>
@@ -154,7 +158,8 @@ impl Leading<'_> {
                     sequencer.log_in(seat, login);
                 }
                 self.hear_seat(hosted, seat, generation, next_turn, link);
-                self.attach(slot, seat, Holder { feed, conn }, epoch);
+                let starts_at = login.is_none().then(|| next_turn.unwrap_or(0));
+                self.attach(slot, seat, Holder { feed, conn }, epoch, starts_at);
                 self.check_latecomer(slot, seat, Holder { feed, conn }, next_turn, link);
             }
             ToHost::Attach { seat, conn, .. } => {
@@ -245,7 +250,14 @@ impl Leading<'_> {
         }
     }
 
-    fn attach(&mut self, slot: Slot, seat: Seat, holder: Holder, epoch: Option<Epoch>) {
+    fn attach(
+        &mut self,
+        slot: Slot,
+        seat: Seat,
+        holder: Holder,
+        epoch: Option<Epoch>,
+        starts_at: Option<TurnNumber>,
+    ) {
         self.leader.serial += 1;
         let is_new = epoch.is_none();
         let fresh = Epoch { term: self.leader.term, count: self.leader.serial };
@@ -280,7 +292,8 @@ impl Leading<'_> {
             place.holder.replace(holder).filter(|&old| old != holder)
         };
         if let Some(welcome) = welcome {
-            self.on_seated(slot, seat, holder.conn, loser.map(|old| old.conn));
+            let starts_at = starts_at.filter(|_| is_new);
+            self.on_seated(slot, (seat, holder.conn), loser.map(|old| old.conn), starts_at);
             self.tell_once_confirmed(holder.feed, slot, welcome);
         }
         let Some(Holder { feed, conn }) = loser else { return };

@@ -17,12 +17,11 @@ use ironfield_protocol::smoothness::is_stall;
 use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{MatchSpec, Seat, TurnNumber, frame};
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 /// A client's word on how long ago its stall ended is believed up to this.
 const REPORTED_WITHIN_MS: u32 = 10_000;
 
-/// An edge that fell silent within this many seconds of a stall's first turn has caused it.
+/// An edge that fell silent up to this many seconds before a stall's first turn has a part in it.
 const EDGE_LOST_WITHIN_S: u32 = 2;
 
 /// A leader that saves nothing keeps no more pings waiting than this.
@@ -53,14 +52,11 @@ fn lag_turns(hosted: &Hosted, seat: Seat, place: &Place) -> u16 {
 }
 
 impl Place {
-    /// Whether the seat's edge fell silent, or was missing a turn, at about this turn.
-    pub(super) fn was_edge_lost_around(&self, turn: TurnNumber, spec: &MatchSpec) -> bool {
-        self.edge_lost_at.is_some_and(|lost_at| is_near(turn, lost_at, spec))
+    /// Whether the seat's edge fell silent, was missing a turn or sent players away, at about this turn or since.
+    pub(super) fn was_edge_lost_since(&self, turn: TurnNumber, spec: &MatchSpec) -> bool {
+        let slack = EDGE_LOST_WITHIN_S * u32::from(spec.turn_hz);
+        self.edge_lost_at.is_some_and(|lost_at| turn <= lost_at.saturating_add(slack))
     }
-}
-
-fn is_near(turn: TurnNumber, other: TurnNumber, spec: &MatchSpec) -> bool {
-    turn.abs_diff(other) <= EDGE_LOST_WITHIN_S * u32::from(spec.turn_hz)
 }
 
 impl Leader {
@@ -221,11 +217,7 @@ impl Leading<'_> {
             earlier(self.cx.unix_ms_at(self.cx.now), stall.ago_ms.min(REPORTED_WITHIN_MS));
         let wait = Wait { from_ms: earlier(until_ms, stall.wait_ms), until_ms, turn: stall.turn };
         let (place, spec) = (&led.subscribers.places[seat], hosted.room.spec());
-        // A line that has brought a new connection and the turn in time is sound, so the old edge closed on it.
-        let was_sent_away = is_near(stall.turn, place.came_at, spec)
-            && !is_stall(Duration::from_millis(stall.wait_ms.into()), led.period, false);
-        let is_edge_at_fault =
-            left_late || was_sent_away || place.was_edge_lost_around(stall.turn, spec);
+        let is_edge_at_fault = left_late || place.was_edge_lost_since(stall.turn, spec);
         let was_blocked =
             self.leader.blocked_at.is_some_and(|at| self.cx.unix_ms_at(at) >= wait.from_ms);
         let stall =

@@ -14,7 +14,7 @@ use crate::schedule::pace::Pace;
 use crate::timeline::note::Note;
 use ironfield_core_room::Sequencer;
 use ironfield_protocol::format::Format;
-use ironfield_protocol::{MatchId, NodeId, Seat, Time};
+use ironfield_protocol::{MatchId, NodeId, Seat, Time, TurnNumber};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -50,6 +50,8 @@ pub struct Leader {
     /// Notes that say how long a match has waited, each with the log's last index since it was made. A leader that was frozen may save a turn long
     /// after its successor has served it, so they count only once a later entry is saved too.
     pub(super) unconfirmed_notes: VecDeque<(Option<u64>, MatchId, Note)>,
+    /// The seats whose connections have just closed, each with its room's next turn at that moment.
+    pub(super) closed_connections: Vec<(Slot, Seat, TurnNumber)>,
     /// The players who get pings along with the next saved turns.
     pub(super) pings_owed: Vec<(Feed, Slot, Seat)>,
     /// The ids that were given out for matches not yet created, and until when each holds a place.

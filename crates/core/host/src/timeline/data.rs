@@ -216,7 +216,10 @@ impl Timeline {
     }
 
     fn mark_of(&self, stall: &SeatStall) -> Mark {
-        if self.cause(stall) == Cause::Player { Mark::Rough } else { Mark::RoughByServers }
+        match self.cause(stall) {
+            Cause::Room | Cause::Edge => Mark::RoughByServers,
+            Cause::Player | Cause::Unknown => Mark::Rough,
+        }
     }
 
     fn seat(&mut self, seat: Seat) -> &mut SeatTimeline {
@@ -278,7 +281,8 @@ impl SeatTimeline {
     /// Returns whether the stall is new. A report is dated by its arrival, so the first of two is the truer.
     fn add_stall(&mut self, stall: SeatStall) -> bool {
         let known = self.stalls.extract_if(.., |it| it.wait.turn == stall.wait.turn).min();
-        let first = known.map_or(stall, |known| known.min(stall));
+        let mut first = known.map_or(stall, |known| known.min(stall));
+        known.into_iter().chain([stall]).for_each(|it| first.absorb_faults(it));
         insert(&mut self.stalls, first, SEAT_STALLS_MAX, |it| it.wait.len_ms());
         known.is_none()
     }

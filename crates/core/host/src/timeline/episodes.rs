@@ -1,10 +1,15 @@
 //! Works out each time that a seat's player went without turns, with its cause and who that player was.
 
+use super::cause::Onset;
 use super::data::{SeatTimeline, Timeline};
-use super::note::{Absence, Wait};
+use super::note::{Absence, Comeback, SeatStall, Wait};
 use super::roster::Member;
 use ironfield_protocol::Seat;
+use ironfield_protocol::smoothness::is_stall;
 use ironfield_protocol::timeline::{self as json, Cause};
+use std::time::Duration;
+
+pub(super) const LOSSY_PERCENT: f64 = 1.0;
 
 /// One time that a player went without turns, as its client reported it, or the leader saw it, or both.
 #[derive(Clone, Copy)]
@@ -39,50 +44,127 @@ impl<'a> SeatView<'a> {
     }
 
     pub fn find_episodes(&mut self, timeline: &Timeline, end_ms: u64) {
+        // Each has the leader's absence or the client's report, or both, and the stall that they amount to.
+        let mut all: Vec<(Option<Absence>, SeatStall, bool)> = Vec::new();
         for &absence in &self.line.troubles.absences {
-            // Two leaders may each have noted the same absence.
-            if let Some(Episode { absence: Some(last), .. }) = self.episodes.last_mut()
-                && last.covers(absence.from_ms)
-            {
-                last.absorb(absence);
+            match all.last_mut() {
+                // Two leaders may each have noted the same absence.
+                Some((Some(last), stall, _)) if last.covers(absence.from_ms) => {
+                    last.absorb(absence);
+                    *stall = last.stall(end_ms);
+                }
+                _ => all.push((Some(absence), absence.stall(end_ms), false)),
+            }
+        }
+        for &report in &self.line.stalls {
+            let is_same =
+                |(absence, stall, is_reported): &&mut (Option<Absence>, SeatStall, bool)| {
+                    !is_reported
+                        && absence.is_some_and(|it| {
+                            self.player_at(it.noticed_ms) == self.player_at(report.wait.until_ms)
+                        })
+                        && 2 * stall.wait.overlap_ms(&report.wait) > stall.wait.len_ms()
+                };
+            match all.iter_mut().find(is_same) {
+                // The client knows best how long it waited. A leader that saw the stall begin knows best why.
+                Some((absence, stall, is_reported)) => {
+                    let saw_it_begin = absence.is_some_and(|it| it.witnessed_ms().is_some())
+                        && stall.wait.turn <= report.wait.turn + 1;
+                    if !saw_it_begin {
+                        stall.absorb_faults(report);
+                    }
+                    (stall.wait, *is_reported) = (report.wait, true);
+                    // A client that reports the gap has run through it.
+                    absence.iter_mut().for_each(|it| it.comeback = Comeback::Resumed);
+                }
+                None => all.push((None, report, true)),
+            }
+        }
+        for (absence, stall, is_reported) in all {
+            // The leader notes a closed connection before it knows whether the player will be back in time.
+            let len = Duration::from_millis(stall.wait.len_ms());
+            let is_felt = absence.is_none_or(|it| {
+                it.until_ms.is_none()
+                    || it.has_paused_the_match
+                    || is_stall(len, timeline.period(), it.comeback != Comeback::Resumed)
+            });
+            if !is_reported && !is_felt {
                 continue;
             }
-            let stall = absence.stall(end_ms);
-            let player = self.player_at(absence.noticed_ms);
+            let player = self.player_at(absence.map_or(stall.wait.until_ms, |it| it.noticed_ms));
+            let back_ms = absence.and_then(|it| it.until_ms);
             self.episodes.push(Episode {
                 player,
                 wait: stall.wait,
-                cause: if absence.began_earlier { Cause::Player } else { timeline.cause(&stall) },
-                absence: Some(absence),
-                is_reported: false,
-                is_over: absence.until_ms.is_some_and(|at_ms| self.player_at(at_ms) == player),
+                cause: self.cause(timeline, &stall, absence, player),
+                absence,
+                is_reported,
+                is_over: is_reported || back_ms.is_some_and(|at| self.player_at(at) == player),
             });
         }
-        for stall in &self.line.stalls {
-            let (wait, cause) = (stall.wait, timeline.cause(stall));
-            let player = self.player_at(wait.until_ms);
-            let is_same = |it: &&mut Episode| {
-                !it.is_reported
-                    && it.player == player
-                    && 2 * it.wait.overlap_ms(&wait) > it.wait.len_ms()
-            };
-            match self.episodes.iter_mut().find(is_same) {
-                // The client knows best how long it waited. Either witness may know of a fault of the servers.
-                Some(seen) => {
-                    (seen.wait, seen.is_reported, seen.is_over) = (wait, true, true);
-                    seen.cause = seen.cause.min(cause);
-                }
-                None => self.episodes.push(Episode {
-                    player,
-                    wait,
-                    cause,
-                    absence: None,
-                    is_reported: true,
-                    is_over: true,
-                }),
-            }
-        }
         self.episodes.sort_by_key(|it| it.wait);
+    }
+
+    fn cause(
+        &self,
+        timeline: &Timeline,
+        stall: &SeatStall,
+        absence: Option<Absence>,
+        player: Option<&str>,
+    ) -> Cause {
+        if absence.is_some_and(|it| it.began_earlier && it.from_ms == stall.wait.from_ms) {
+            return Cause::Unknown;
+        }
+        let witnessed_ms = absence.and_then(|it| it.witnessed_ms());
+        // A client also closes its connection when it has waited in vain, or in order to reload.
+        let began_by_closing = witnessed_ms.is_some()
+            && absence.is_some_and(|it| {
+                let waited = Duration::from_millis(it.from_ms.saturating_sub(stall.wait.from_ms));
+                it.comeback != Comeback::WithoutWorld && !is_stall(waited, timeline.period(), false)
+            });
+        let is_long = timeline.is_long(&stall.wait, began_by_closing);
+        match absence {
+            // No fault of the servers ends a game, and nobody gives up on one so soon.
+            Some(Absence { comeback: Comeback::NewGame, .. }) if !is_long => return Cause::Player,
+            // A game also reloads when another player's snapshot was bad.
+            Some(Absence { comeback: Comeback::WithoutWorld, is_inferred: true, .. }) => {
+                return Cause::Unknown;
+            }
+            _ => {}
+        }
+        // A brief fault of an edge can pass unnoticed, so a short stall needs a sign on the player's side.
+        let is_players = || {
+            (is_long || self.is_usually_lossy(player))
+                && !self.shares_with_a_neighbour(timeline, &stall.wait)
+        };
+        match timeline.onset(stall, witnessed_ms) {
+            Onset::Fault(cause) => cause,
+            Onset::Sound if is_players() => Cause::Player,
+            Onset::Sound | Onset::Unclear => Cause::Unknown,
+        }
+    }
+
+    /// Whether most of the player's spans show loss. One fault of its edge shows as loss too, but in two spans at most.
+    fn is_usually_lossy(&self, player: Option<&str>) -> bool {
+        let own = self.spans().filter(|it| self.player_of(it) == Some(player));
+        let losses = Vec::from_iter(own.filter_map(|it| it.loss_percent));
+        let lossy = losses.iter().filter(|&&it| it >= LOSSY_PERCENT).count();
+        lossy > 2 && 2 * lossy > losses.len()
+    }
+
+    /// Whether another player at the same edge began to wait together with this one, and for about as long. The fault
+    /// may then be in that edge's network, or on a line that the two share.
+    fn shares_with_a_neighbour(&self, timeline: &Timeline, wait: &Wait) -> bool {
+        let edge_of = |line: &SeatTimeline| {
+            let connection = line.connections.iter().rfind(|it| it.from_ms <= wait.from_ms)?;
+            Some((connection.endpoint.cell, connection.endpoint.edge))
+        };
+        let others = timeline.seats.iter().filter(|&it| !std::ptr::eq(it, self.line));
+        others.filter(|it| edge_of(it) == edge_of(self.line)).any(|line| {
+            let absences = line.troubles.absences.iter().map(|it| it.stall(wait.until_ms).wait);
+            let mut waits = line.stalls.iter().map(|it| it.wait).chain(absences);
+            waits.any(|it| it.began_with(wait) && 2 * it.overlap_ms(wait) > wait.len_ms())
+        })
     }
 
     pub fn spans(&self) -> impl Iterator<Item = json::SeatSpan> {

@@ -2,7 +2,7 @@
 //! a match with no findings has had none.
 
 use super::data::Timeline;
-use super::episodes::{Episode, SeatView, usual_round_trip_ms};
+use super::episodes::{Episode, LOSSY_PERCENT, SeatView, usual_round_trip_ms};
 use super::note::{Lag, Leadership, Wait};
 use super::roster::Roster;
 use super::troubles::LAG_TOLD_WITHIN_MS;
@@ -13,7 +13,6 @@ use std::collections::BTreeMap;
 
 /// A failover takes no longer than this, unless the match has lost its majority.
 const FAILOVER_MS_MAX: u64 = 3000;
-const LOSSY_PERCENT: f64 = 1.0;
 const LONG_ROUND_TRIP_MS: u32 = 250;
 const SAMPLE_MS: u64 = SAMPLE_EVERY.as_millis() as u64;
 
@@ -50,7 +49,7 @@ pub(super) fn find(
         });
     }
     for seat in seats {
-        all.extend(seat.findings(roster.turn_hz, played_ms));
+        all.extend(seat.findings(timeline, roster.turn_hz, played_ms));
     }
 
     // Findings of one kind about one player become one, which describes the worst.
@@ -122,7 +121,7 @@ impl Episode<'_> {
 }
 
 impl SeatView<'_> {
-    fn findings(&self, turn_hz: u8, played_ms: u64) -> Vec<Finding> {
+    fn findings(&self, timeline: &Timeline, turn_hz: u8, played_ms: u64) -> Vec<Finding> {
         let lag_ms =
             |lag: &Lag| (1000 * u64::from(lag.turns)).checked_div(turn_hz.into()).unwrap_or(0);
         let mut lags = self.lags();
@@ -148,9 +147,11 @@ impl SeatView<'_> {
                 },
                 false => finding_of(wait, Kind::Silent, Blame::Player),
             };
+            let is_own = timeline.is_own_lag(self.line, lag);
+            let blame = if is_own { found.blame } else { Blame::Unknown };
             all.push((
                 self.player_at(lag.until_ms),
-                Finding { lag_ms: Some(lag_ms(lag)), ..found },
+                Finding { lag_ms: Some(lag_ms(lag)), blame, ..found },
             ));
         }
         let mut players = Vec::from_iter(self.spans().filter_map(|it| self.player_of(&it)));
@@ -166,8 +167,9 @@ impl SeatView<'_> {
         for member in self.members.unwrap_or_default().iter().filter(|it| it.no_show) {
             let arrival = self.line.troubles.arrivals.iter().find(|it| it.player == member.player);
             let from_unix_ms = arrival.map(|it| it.at_ms);
+            // A leader hears nothing of a player whom the edges have failed or refused.
             let found =
-                Finding { from_unix_ms, ..finding(Kind::NeverCame, Blame::Player, played_ms) };
+                Finding { from_unix_ms, ..finding(Kind::NeverCame, Blame::Unknown, played_ms) };
             all.push((member.player.as_deref(), found));
         }
         let named = all.into_iter().map(|(player, it): (Option<&str>, _)| Finding {
@@ -224,9 +226,12 @@ impl SeatView<'_> {
             Cause::Player if loss_percent.is_some() || round_trip_ms.is_some() => {
                 (Kind::LineStall, Blame::Line)
             }
-            // One lost packet can cause a short stall, and leave no sign in the samples.
+            Cause::Unknown if absence.is_some() => (Kind::ConnectionLost, Blame::Unknown),
+            Cause::Unknown if wait.len_ms() < NOTICED_LAG_MS => (Kind::ShortStall, Blame::Unknown),
+            Cause::Unknown => (Kind::LongStall, Blame::Unknown),
+            // One lost packet can cause a short stall, and leave no sign in the samples around it.
             Cause::Player if wait.len_ms() < NOTICED_LAG_MS => (Kind::ShortStall, Blame::Player),
-            Cause::Player | Cause::Unknown => (Kind::GameHung, Blame::Device),
+            Cause::Player => (Kind::GameHung, Blame::Device),
         };
         let absence = absence.unwrap_or_default();
         let is_players = blame != Blame::Servers;

@@ -26,7 +26,7 @@ pub enum Note {
     RoomStalled(Wait),
     Led(Leadership),
     Arrived(Needs<4>, Seat, Box<Arrival>),
-    /// It is noted again whenever more is known. It `is_felt` unless the match was paused for some other reason.
+    /// It is noted again whenever more is known. It `is_felt` once it is a stall, unless the match was paused for some other reason.
     Absent {
         needs: Needs<4>,
         seat: Seat,
@@ -64,6 +64,14 @@ pub struct SeatStall {
     pub is_leader_at_fault: bool,
 }
 
+impl SeatStall {
+    /// Adds the faults that another witness of the same stall has seen.
+    pub(super) fn absorb_faults(&mut self, other: SeatStall) {
+        self.is_edge_at_fault |= other.is_edge_at_fault;
+        self.is_leader_at_fault |= other.is_leader_at_fault;
+    }
+}
+
 /// A host began to lead the match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Leadership {
@@ -99,6 +107,21 @@ pub struct Absence {
     pub until_ms: Option<u64>,
     pub dropped_ms: Option<u64>,
     pub has_paused_the_match: bool,
+    /// Whether nobody saw the connection end. The absence then shows only in the client that came back.
+    pub is_inferred: bool,
+    pub comeback: Comeback,
+}
+
+/// What the client was like that ended an absence. Each says more than the one before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Comeback {
+    /// It went on where it had stopped, as far as the leader knows.
+    #[default]
+    Resumed,
+    /// It lacked turns that its player had played. It is a new game, or one that reloads.
+    WithoutWorld,
+    /// It logged in as a new game.
+    NewGame,
 }
 
 /// A time in which a game was behind its match, by at most this many turns.
@@ -132,5 +155,6 @@ impl Absence {
         self.until_ms = earlier(self.until_ms, later.until_ms);
         self.dropped_ms = earlier(self.dropped_ms, later.dropped_ms);
         self.has_paused_the_match |= later.has_paused_the_match;
+        self.comeback = self.comeback.max(later.comeback);
     }
 }

@@ -91,12 +91,14 @@ fn a_client_cannot_spoil_the_minutes_in_which_it_was_served() {
 
 #[test]
 fn a_stall_is_the_rooms_only_if_the_room_began_it_or_shared_most_of_it() {
-    let (timeline, _) = with([Note::RoomStalled(wait(60_000, 400))]);
+    let (timeline, _) = with([created(), Note::RoomStalled(wait(60_000, 400))]);
     let cause = |wait, is_edge_at_fault| {
         timeline.cause(&SeatStall { wait, is_edge_at_fault, is_leader_at_fault: false })
     };
     assert_eq!(cause(wait(60_080, 410), true), Cause::Room);
     assert_eq!(cause(wait(60_080, 3000), false), Cause::Room);
+    assert_eq!(cause(wait(60_080, 9000), false), Cause::Unknown);
+    assert_eq!(cause(wait(70_000, 9000), true), Cause::Unknown);
     assert_eq!(cause(wait(40_000, 30_000), false), Cause::Player);
     assert_eq!(cause(wait(70_000, 400), true), Cause::Edge);
 }
@@ -137,15 +139,19 @@ fn a_stall_around_a_change_of_leader_is_not_put_down_to_the_player() {
         let (at_ms, turn) = (START_MS + 20_000, Some(200));
         let led = Leadership { term: 2, at_ms, host: NodeId(2), is_failover, turn };
         let timeline = with([created(), Note::Led(led)]).0;
-        let cause = |from_ms| {
+        let cause = |from_ms, len_ms| {
             timeline.cause(&SeatStall {
-                wait: wait(from_ms, 300),
+                wait: wait(from_ms, len_ms),
                 is_edge_at_fault: false,
                 is_leader_at_fault: false,
             })
         };
-        assert_eq!([19_000, 19_900, 20_005, 20_300].map(cause), [Cause::Room; 4]);
-        assert_eq!([17_000, 22_000].map(cause), [Cause::Player; 2]);
+        assert_eq!([19_900, 20_005, 20_300].map(|at| cause(at, 300)), [Cause::Room; 3]);
+        assert_eq!([17_000, 19_000, 22_000].map(|at| cause(at, 300)), [Cause::Unknown; 3]);
+        assert_eq!(
+            [15_000, 17_000, 22_000].map(|at| cause(at, 3200)),
+            [Cause::Player, Cause::Unknown, Cause::Player]
+        );
     }
 }
 
@@ -155,10 +161,12 @@ fn a_player_is_not_blamed_for_a_time_of_which_the_rooms_record_may_be_missing() 
         SeatStall { wait: wait(10_000, 5000), is_edge_at_fault: false, is_leader_at_fault: false };
     let cause = |notes: Vec<Note>| with(notes).0.cause(&stall);
     let Note::Led(confirmed) = failover(2, 14, 139) else { unreachable!() };
-    assert_eq!(cause(vec![created(), Note::Led(confirmed)]), Cause::Player);
+    assert_eq!(cause(vec![created()]), Cause::Player);
+    // The first leader may have seen the player's edge fail, and taken that with it.
+    assert_eq!(cause(vec![created(), Note::Led(confirmed)]), Cause::Unknown);
     assert_eq!(
         cause(vec![created(), Note::Led(Leadership { turn: None, ..confirmed })]),
-        Cause::Room
+        Cause::Unknown
     );
-    assert_eq!(cause(vec![failover(9, 30, 200)]), Cause::Room);
+    assert_eq!(cause(vec![failover(9, 30, 200)]), Cause::Unknown);
 }

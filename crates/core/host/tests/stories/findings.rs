@@ -114,9 +114,11 @@ impl Story {
     fn act(&mut self, seat: Seat) {
         let (mut player, turns) = (self.players[seat.index()], self.turns());
         let Player { conn: Some(conn), generation, .. } = player else { return };
-        let is_new = player.attached_to.replace(self.cell.feed()) != Some(self.cell.feed());
+        let former_feed = player.attached_to.replace(self.cell.feed());
+        let is_new = former_feed != Some(self.cell.feed());
         if is_new {
-            let (epoch, next_turn, login, link) = Default::default();
+            let (epoch, login, link) = Default::default();
+            let next_turn = former_feed.map(|_| turns);
             self.tell(|feed| ToHost::Attach {
                 feed,
                 seat,
@@ -413,22 +415,64 @@ fn players_who_never_came_are_found_and_open_seats_are_not() {
 }
 
 /// The edge has handed the turn to its machine on time, which sends no packet for a moment. Both players use that edge.
+/// The servers hear just the same if a line that the two share drops out, so they may name neither side.
 #[test]
-#[should_panic(expected = "a player is blamed for a fault of its edge")]
 fn players_are_not_blamed_when_their_edges_machine_briefly_sends_nothing() {
-    let mut story = Story::new();
-    let turn = story.turns();
-    story.run_ms(300);
-    [Seat(0), BOB].into_iter().for_each(|seat| story.report_stall(seat, turn, 300));
-    story.run_ms(3000);
-    let findings = story.report().findings;
-    assert_ne!(findings, [], "the stalls are not found");
-    let is_fair = findings.iter().all(|it| it.blame == Blame::Servers);
-    assert!(is_fair, "a player is blamed for a fault of its edge: {findings:#?}");
+    for (seats, wait_ms, kind) in [
+        (&[Seat(0), BOB][..], 300, Kind::ShortStall),
+        (&[BOB], 300, Kind::ShortStall),
+        (&[Seat(0), BOB], 4000, Kind::LongStall),
+    ] {
+        let mut story = Story::new();
+        let turn = story.turns();
+        story.run_ms(wait_ms);
+        seats.iter().for_each(|&seat| story.report_stall(seat, turn, wait_ms));
+        story.run_ms(3000);
+        let found = story.report().findings.into_iter().map(|it| (it.seat, it.kind, it.blame));
+        let expected = seats.iter().map(|&seat| (Some(seat), kind, Blame::Unknown));
+        assert_eq!(Vec::from_iter(found), Vec::from_iter(expected));
+    }
 }
 
 #[test]
-#[should_panic(expected = "the servers are blamed for a player's outage")]
+fn a_player_is_blamed_for_a_long_stall_that_its_neighbour_does_not_share() {
+    let mut story = Story::new();
+    let turn = story.turns();
+    story.run_ms(4000);
+    story.report_stall(BOB, turn, 4000);
+    story.run_ms(3000);
+    assert_eq!(story.found([Kind::GameHung])[0].blame, Blame::Device);
+}
+
+#[test]
+fn the_servers_are_blamed_for_the_same_stalls_if_the_edge_owns_up() {
+    let mut story = Story::new();
+    let turn = story.turns();
+    story.tell(|feed| ToHost::Overdue { feed, turn });
+    story.run_ms(300);
+    [Seat(0), BOB].into_iter().for_each(|seat| story.report_stall(seat, turn, 300));
+    story.run_ms(3000);
+    assert_eq!(story.found([Kind::EdgeStall; 2]).map(|it| it.blame), [Blame::Servers; 2]);
+}
+
+/// No leader has seen the player go, so its edge may have been lost with the leader.
+#[test]
+fn a_long_outage_that_begins_unseen_in_a_failover_is_put_down_to_nobody() {
+    let mut story = Story::new();
+    let turn = story.turns();
+    story.players[1].conn = None;
+    story.kill_the_leader();
+    story.run_ms(8000);
+    story.connect(BOB);
+    story.run_ms(100);
+    story.report_stall(BOB, turn, 9100);
+    story.run_ms(5000);
+    let [lost, _] = story.found([Kind::ConnectionLost, Kind::Failover]);
+    assert_eq!(lost.blame, Blame::Unknown);
+    assert_near(len_ms(&lost), 9100, 100);
+}
+
+#[test]
 fn a_players_own_outage_stays_its_own_though_the_leader_dies_just_after_it_begins() {
     let mut story = Story::new();
     let turn = story.turns();
@@ -448,7 +492,6 @@ fn a_players_own_outage_stays_its_own_though_the_leader_dies_just_after_it_begin
 }
 
 #[test]
-#[should_panic(expected = "a dead line has no finding")]
 fn a_dead_line_is_found_though_a_new_client_replaces_it_within_two_seconds() {
     let mut story = Story::new();
     let conn = story.players[1].conn.unwrap();
@@ -460,5 +503,6 @@ fn a_dead_line_is_found_though_a_new_client_replaces_it_within_two_seconds() {
     story.tell(|feed| ToHost::Detach { feed, seat: BOB, conn, silent_ms: 0 });
     story.run_ms(8000);
     assert_ne!(story.report().findings, [], "a dead line has no finding");
-    story.found([Kind::ConnectionLost]);
+    // So far the client may also be the old one, which reloads.
+    assert_eq!(story.found([Kind::ConnectionLost])[0].blame, Blame::Unknown);
 }

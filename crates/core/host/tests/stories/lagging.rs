@@ -47,7 +47,9 @@ fn a_lagging_replica_does_not_hold_up_voters_that_it_has_never_heard_of() {
             cell.cut_off.insert(lagging);
         }
         cell.call(a, Call::GiveUp { host: b, given_up: true }).unwrap();
-        while !cell.possible_members(if knows_a_learner { lagging } else { a }, id).contains(&damaged)
+        while !cell
+            .possible_members(if knows_a_learner { lagging } else { a }, id)
+            .contains(&damaged)
         {
             cell.run_ms(1);
         }

@@ -38,6 +38,25 @@ async fn an_emptied_store_denies_nothing_from_the_first_request_on() {
     .await;
 }
 
+/// A batch in the emptied store would name one that is lost, and leave a gap in the feed after the order.
+#[tokio::test]
+async fn a_store_that_has_just_failed_its_check_is_not_written_to_before_the_review() {
+    let site = Site::new().await;
+    let cell = site.idle([None; 3]);
+    cell.work_during(async {
+        until("the cell is well", async || cell.is_well()).await;
+        cell.host(0).add(9).await.unwrap();
+    })
+    .await;
+    // The hosts do no work of their own from here on, so no review follows.
+    site.restore();
+    let (host, replays) = (cell.host(0), site.object("replays"));
+    assert!(host.archive().store().ensure_in_place().await.is_err());
+    assert!(host.archive().store().mark_number().is_some(), "the review has come already");
+    assert!(host.offer(other(1)).await.is_err());
+    assert!(!replays.exists(), "the emptied store has been written to");
+}
+
 #[tokio::test]
 async fn a_store_that_has_lost_a_result_of_a_moment_ago_denies_nothing_at_any_host() {
     in_a_cell(async |cell| {

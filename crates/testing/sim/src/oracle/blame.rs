@@ -13,6 +13,8 @@ const RECOVERY_MS: u64 = 5000;
 /// A stall is dated by its report, and counts from the turn before it. So it may seem to miss its cause by this much.
 const MISDATED_MS: u64 = 1500;
 
+const LONG_MS: u64 = 1500;
+
 /// Whose trouble it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Culprit {
@@ -65,10 +67,12 @@ impl Oracle {
                 };
                 let claim = Claim { culprit, time: stall.from_unix_ms..=stall.until_unix_ms };
                 let is_right = self.is_right(&claim, report);
-                let name = match (culprit, is_right) {
-                    (None, _) => "stalls of unknown cause",
-                    (_, true) => "stalls with the right cause",
-                    (_, false) => "stalls with a wrong cause",
+                let is_long = stall.until_unix_ms - stall.from_unix_ms > LONG_MS;
+                self.tally.add("stalls of over 1.5 s", (is_new && is_long).into());
+                let name = match culprit {
+                    None if is_long => "stalls of over 1.5 s of unknown cause",
+                    None => "shorter stalls of unknown cause",
+                    Some(_) => "stalls with the right cause",
                 };
                 self.tally.add(name, is_new.into());
                 self.judge(verdict(is_right, room, seat, stall));
@@ -81,12 +85,12 @@ impl Oracle {
                 Blame::Line | Blame::Device | Blame::Player => Some(Culprit::Player(room, seat)),
                 Blame::Unknown => None,
             };
-            let time = finding.from_unix_ms.unwrap_or(0)..=finding.until_unix_ms.unwrap_or(u64::MAX);
+            let time =
+                finding.from_unix_ms.unwrap_or(0)..=finding.until_unix_ms.unwrap_or(u64::MAX);
             let is_right = self.is_right(&Claim { culprit, time }, report);
-            let name = match (culprit, is_right) {
-                (None, _) => "findings about a seat with unknown blame",
-                (_, true) => "findings about a seat with the right blame",
-                (_, false) => "findings about a seat with a wrong blame",
+            let name = match culprit {
+                None => "findings about a seat with unknown blame",
+                Some(_) => "findings about a seat with the right blame",
             };
             self.tally.add(name, is_new.into());
             self.judge(verdict(is_right, room, seat, finding));
@@ -110,12 +114,6 @@ impl Oracle {
 }
 
 fn verdict(is_right: bool, room: usize, seat: Seat, claim: &impl std::fmt::Debug) -> Verdict {
-    if std::env::var_os("BLAME_COUNT").is_some() {
-        if !is_right {
-            println!("WRONG {room} {seat:?} {claim:?}");
-        }
-        return Ok(());
-    }
     require("timeline", is_right, || {
         format!("a party that had no trouble is blamed, for {seat:?} of match {room}: {claim:?}")
     })
