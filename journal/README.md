@@ -148,6 +148,7 @@ before the first release.
 | [seats](seats.md) | A match has 1 to 250 seats, and one of up to eight keeps its bytes. |
 | [smoothness](smoothness.md) | Clients report their stalls, the leader adds them up, and replicas keep a timeline in memory. |
 | [timeline findings](timeline-findings.md) | The server works out each stall's cause and player when a timeline is read, and the console only draws that. |
+| [timeline blame](timeline-blame.md) | A timeline names a side only on evidence against it, and otherwise says that the cause is unknown. |
 | [API schemas](api-schemas.md) | The schemas of `openapi.json` are generated from the Rust types, in a form that generators of clients can read. |
 | [ledger-of-seats](ledger-of-seats.md) | A match keeps a ledger of its seats, and a fork gets a prefix of it. |
 | [seats-change-hands](seats-change-hands.md) | One turn divides a seat between its occupants, and signals go through the leader. |

@@ -259,7 +259,12 @@ test("a timeline names hosts that were down, and a connection that broke on a ba
 
 test("a timeline says so when the cause of a stall is unknown", async (t) => {
   const { page, open } = await start(t);
-  const unknown = { from_unix_ms: 30_000, until_unix_ms: 32_000, blame: "unknown", seat: 0 } as const;
+  const unknown = {
+    from_unix_ms: 30_000,
+    until_unix_ms: 32_000,
+    blame: "unknown",
+    seat: 0,
+  } as const;
   await withTimeline(page, ({ findings }) => {
     for (const kind of ["connection_lost", "short_stall", "long_stall", "silent"] as const) {
       findings.push({ ...NO_DETAILS, ...unknown, kind });

@@ -28,8 +28,8 @@ pub(super) enum Loss {
 }
 
 impl Leading<'_> {
-    /// Takes a connection that has been given a seat, which `replaced` held until now. If its client has
-    /// yet to log in, `starts_at` is the first turn that it needs, which is 0 if it has no world.
+    /// Takes a connection that has been given a seat, which `replaced` held until now. If the connection is new,
+    /// `starts_at` is the first turn that its client needs, which is 0 if it has no world.
     pub(super) fn on_seated(
         &mut self,
         slot: Slot,

@@ -158,8 +158,7 @@ impl Leading<'_> {
                     sequencer.log_in(seat, login);
                 }
                 self.hear_seat(hosted, seat, generation, next_turn, link);
-                let starts_at = login.is_none().then(|| next_turn.unwrap_or(0));
-                self.attach(slot, seat, Holder { feed, conn }, epoch, starts_at);
+                self.attach(slot, seat, Holder { feed, conn }, epoch, next_turn);
                 self.check_latecomer(slot, seat, Holder { feed, conn }, next_turn, link);
             }
             ToHost::Attach { seat, conn, .. } => {
@@ -256,7 +255,7 @@ impl Leading<'_> {
         seat: Seat,
         holder: Holder,
         epoch: Option<Epoch>,
-        starts_at: Option<TurnNumber>,
+        next_turn: Option<TurnNumber>,
     ) {
         self.leader.serial += 1;
         let is_new = epoch.is_none();
@@ -292,7 +291,7 @@ impl Leading<'_> {
             place.holder.replace(holder).filter(|&old| old != holder)
         };
         if let Some(welcome) = welcome {
-            let starts_at = starts_at.filter(|_| is_new);
+            let starts_at = is_new.then(|| next_turn.unwrap_or(0));
             self.on_seated(slot, (seat, holder.conn), loser.map(|old| old.conn), starts_at);
             self.tell_once_confirmed(holder.feed, slot, welcome);
         }

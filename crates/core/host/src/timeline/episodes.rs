@@ -123,9 +123,14 @@ impl<'a> SeatView<'a> {
                 it.comeback != Comeback::WithoutWorld && !is_stall(waited, timeline.period(), false)
             });
         let is_long = timeline.is_long(&stall.wait, began_by_closing);
+        let is_room_sound = || {
+            timeline.onset(&SeatStall { is_edge_at_fault: false, ..*stall }, None) == Onset::Sound
+        };
         match absence {
             // No fault of the servers ends a game, and nobody gives up on one so soon.
-            Some(Absence { comeback: Comeback::NewGame, .. }) if !is_long => return Cause::Player,
+            Some(Absence { comeback: Comeback::NewGame, .. }) if !is_long && is_room_sound() => {
+                return Cause::Player;
+            }
             // A game also reloads when another player's snapshot was bad.
             Some(Absence { comeback: Comeback::WithoutWorld, is_inferred: true, .. }) => {
                 return Cause::Unknown;

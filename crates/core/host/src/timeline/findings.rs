@@ -160,7 +160,11 @@ impl SeatView<'_> {
         for player in players {
             let round_trip_ms = self.usual_round_trip_ms(player);
             if let Some(ms) = round_trip_ms.filter(|&ms| ms >= LONG_ROUND_TRIP_MS) {
-                let found = finding(Kind::LongPath, Blame::Line, ms.into());
+                // One fault of an edge lengthens the round trip too, but in two spans at most.
+                let own = self.spans().filter(|it| self.player_of(it) == Some(player));
+                let long = own.filter(|it| it.round_trip_ms >= Some(LONG_ROUND_TRIP_MS)).count();
+                let blame = if long > 2 { Blame::Line } else { Blame::Unknown };
+                let found = finding(Kind::LongPath, blame, ms.into());
                 all.push((player, Finding { round_trip_ms, ..found }));
             }
         }
