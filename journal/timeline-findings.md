@@ -31,7 +31,7 @@ An absence ends with the seat's next sample, so it needs no note from a later le
 Two first versions were wrong. A new leader took a substitute who was still on the way for a lost player. It now compares the generation of the seat's pass with the last that arrived.
 And a draining host that won an election handed over before it could confirm its notes, so a freeze of 418 ms vanished. A handover now confirms them.
 
-**What remains.** If the leader is killed within about a second of a player's own outage, the outage is put down to the servers. A dead line that a new client replaces within 8 s shows as `silent`, and within 3 s not at all.
+**What remained,** until [a timeline could say that it does not know](timeline-blame.md). If the leader is killed within about a second of a player's own outage, the outage is put down to the servers. A dead line that a new client replaces within 8 s shows as `silent`, and within 3 s not at all.
 
 ## Are sound players blamed?
 

@@ -100,14 +100,20 @@ impl Timeline {
 
     /// Whether a game was behind at a time when it had been getting its turns one by one, on one connection.
     pub(super) fn is_own_lag(&self, line: &SeatTimeline, lag: &Lag) -> bool {
-        let is_calm_before = |until_ms: u64| {
-            let from_ms = until_ms.saturating_sub(2 * CATCH_UP_MS);
+        let is_calm = |from_ms: u64, until_ms: u64| {
             let mut connected = line.connections.iter().map(|it| it.from_ms);
+            let mut waits = self.stalls.iter().chain(line.stalls.iter().map(|it| &it.wait));
             self.was_watched(from_ms, until_ms)
-                && !self.stalls.iter().any(|it| it.from_ms <= until_ms && it.until_ms >= from_ms)
+                && !waits.any(|it| it.from_ms <= until_ms && it.until_ms >= from_ms)
                 && !connected.any(|at_ms| (from_ms..=until_ms).contains(&at_ms))
         };
-        is_calm_before(lag.until_ms) || is_calm_before(lag.until_ms.min(lag.from_ms + CATCH_UP_MS))
+        // A lag is dated back by its size. So it was first told of, at the latest, that long after its start.
+        let told_ms = lag.from_ms + (self.period() * lag.turns.into()).as_millis() as u64;
+        is_calm(lag.until_ms.saturating_sub(2 * CATCH_UP_MS), lag.until_ms)
+            || is_calm(
+                lag.from_ms.saturating_sub(CATCH_UP_MS),
+                lag.until_ms.min(told_ms + CATCH_UP_MS),
+            )
     }
 
     /// Whether one leader led from shortly before `from_ms` until `until_ms`, so that it would have seen any fault.

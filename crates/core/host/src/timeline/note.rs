@@ -84,6 +84,16 @@ pub struct Leadership {
     pub turn: Option<TurnNumber>,
 }
 
+impl Leadership {
+    /// Ends a wait of the room's at this leader's start, if it had that turn by then. A leader that was deposed
+    /// without knowing dates a stall's end by when it learnt that the turn was saved.
+    pub(super) fn cut_short(&self, wait: &mut Wait) {
+        if self.turn > Some(wait.turn) && (wait.from_ms..wait.until_ms).contains(&self.at_ms) {
+            wait.until_ms = self.at_ms;
+        }
+    }
+}
+
 /// The first connection with a pass of this generation.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Arrival {

@@ -104,6 +104,14 @@ fn a_stall_is_the_rooms_only_if_the_room_began_it_or_shared_most_of_it() {
 }
 
 #[test]
+fn a_deposed_leaders_stall_ends_when_its_successor_had_the_turn() {
+    let (stall, successor) = (Note::RoomStalled(wait(10_000, 9000)), failover(2, 11, 105));
+    for notes in [[stall.clone(), successor.clone()], [successor, stall]] {
+        assert_eq!(with(notes).0.stalls, [wait(10_000, 1000)]);
+    }
+}
+
+#[test]
 fn a_restarted_leader_learns_from_a_survivor_how_long_the_match_stood_still() {
     let (mut survivor, _) = with([sample(0, 5, 1, 9), sample(0, 20, 1, 9), sample(1, 5, 2, 9)]);
     survivor.add_standstill(Standstill::new(START_MS + 22_000, 220, 10, None));

@@ -1,0 +1,49 @@
+# Whom a timeline blames
+
+**The problem.** A timeline had to name the servers or the player for every stall. Where it had no evidence it guessed: the player if no server had noticed a fault,
+and the servers if a leader had changed nearby. Each guess was wrong in a known case, and a client that replaced a dead one within 3 s left no finding at all.
+
+## The decision
+
+Each side is named only on evidence against it, and the rest is `unknown`. `timeline/cause.rs` has the rules. The simulator knows who really had trouble at each moment, and fails a run whose timeline names anyone else.
+
+| Option | Why not, or why |
+|---|---|
+| Blame the edge when two of its players stall together | A house or a venue that shares a line looks the same |
+| Hand a leader's knowledge of edges to the next | It cures one case, and the knowledge dies with a leader that is killed |
+| **A third verdict** | A lack of evidence can no longer give a wrong answer |
+
+Three new pieces of evidence keep that verdict from spreading:
+
+- A leader notes a closed connection as soon as its room saves the next turn, where it waited up to 0.8 s. So a failover just afterwards does not take the blame.
+- An edge tells the leader when it drains or sends a player away. The leader used to infer that from a quick return, which a player's own reconnection also gives.
+- A client that lacks turns which its player has played shows that there was a gap. A later login shows that the game was restarted.
+
+## The counts
+
+The seeds are 88200000 to 88200999 in the default mode, on which no rule was tuned. The later run lacks the last refinements for lags and deposed leaders, and other changes had moved its runs' timing.
+
+| | Right | Wrong | Unknown |
+|---|---|---|---|
+| Seats' stalls, before | 5,592 | 49 | 0 |
+| Seats' stalls, after | 6,296 | 0 | 536, of which 57 were over 1.5 s |
+| Findings about a seat, before | 1,277 | 165 | 0 |
+| Findings about a seat, after | 1,154 | 0 | 905 |
+
+There are more stalls afterwards, because a restarted game now leaves one. No-shows and brief reconnections are always of unknown cause.
+
+The simulator's check is coarse. It accepts a verdict if the named side had any trouble from 5 s before the stall, so it cannot tell which side began a stall when both had trouble. Its bots have no outage of their own line, which only the stories in `findings.rs` cover.
+
+## Wrong guesses
+
+- A closed connection seemed to be evidence against the player. Clients also close one to return to their first edge, to leave an overloaded one, and to reload after another player's bad snapshot.
+- A client without a world seemed to be a new one. That blamed sound players in 57 of 1,340 runs, because a game that reloads has none either.
+- A stall of a second seemed too long for an unnoticed fault. An edge whose link is full loses packets without knowing, and stalled players for 2.1 s.
+- A game's own word that it is behind seemed certain. Every game is behind after a burst of turns.
+- The largest class of wrong answers was on nobody's list: no-shows were blamed on the player, though the edges had been down.
+
+## A handover from a hung disk
+
+The successor served the waiting turns, and the former leader dated the stall's end by when its own disk came back. It now ends the stall no later than the start of the handover, which can make it a few milliseconds too short.
+
+Seed 88200821 showed a second way: a deaf leader was deposed, heard its old acknowledgements late, and began a handover, which confirmed its stall. A timeline now ends every stall at the start of a leader that had its turn.
