@@ -11,6 +11,9 @@ use std::time::Duration;
 
 pub(super) const LOSSY_PERCENT: f64 = 1.0;
 
+/// A client may give up a connection that is younger than this because of the fault that it has just fled.
+const SETTLED_AFTER_MS: u64 = 3000;
+
 /// One time that a player went without turns, as its client reported it, or the leader saw it, or both.
 #[derive(Clone, Copy)]
 pub(super) struct Episode<'a> {
@@ -116,8 +119,10 @@ impl<'a> SeatView<'a> {
             return Cause::Unknown;
         }
         let witnessed_ms = absence.and_then(|it| it.witnessed_ms());
-        // A client also closes its connection when it has waited in vain, or in order to reload.
+        // A client also closes its connection when it has waited in vain, to reload, or to leave an edge that it has just tried.
+        let just_before = stall.wait.from_ms.saturating_sub(SETTLED_AFTER_MS)..=stall.wait.from_ms;
         let began_by_closing = witnessed_ms.is_some()
+            && !self.line.connections.iter().any(|it| just_before.contains(&it.from_ms))
             && absence.is_some_and(|it| {
                 let waited = Duration::from_millis(it.from_ms.saturating_sub(stall.wait.from_ms));
                 it.comeback != Comeback::WithoutWorld && !is_stall(waited, timeline.period(), false)
