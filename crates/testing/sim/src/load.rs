@@ -43,3 +43,10 @@ pub struct Load {
     /// bystander, and is held to P12 (no missed deadlines elsewhere) from start to end.
     pub failing_gateway: Option<usize>,
 }
+
+impl Load {
+    /// Whether the edges have so little to spare that they may be late at any time.
+    pub(crate) fn strains_the_edges(&self) -> bool {
+        self.overload.is_some() || self.flood.is_some() || self.costs.write > Costs::REAL.write
+    }
+}

@@ -2,10 +2,18 @@
 
 mod script;
 
-use ironfield_sim::{Behaviour, Fault, Hang, Planned, Tally, Target, Transport};
+use ironfield_sim::{Behaviour, Fault, Hang, Planned, Scenario, Tally, Target, Transport};
 use script::*;
 
 const RUNS: u64 = 6;
+
+/// Like [`script::sweep`], but any wrong blame fails the run.
+fn sweep(hosts: usize, steps: u64, script: impl Fn(&mut Scenario, u64)) -> Tally {
+    script::sweep(hosts, steps, |cell, step| {
+        cell.judges_blame = true;
+        script(cell, step);
+    })
+}
 
 /// Plays a duel until `until_s`, with its players on these machines.
 fn duel_under(edges: &[usize], until_s: u64, faults: impl Fn(u64) -> Vec<Planned>) -> Tally {

@@ -144,7 +144,7 @@ impl<'a> SeatView<'a> {
         }
         // A brief fault of an edge can pass unnoticed, so a short stall needs a sign on the player's side.
         let is_players = || {
-            (is_long || self.is_usually_lossy(player))
+            (is_long || self.is_usually_lossy(timeline, player))
                 && !self.shares_with_a_neighbour(timeline, &stall.wait)
         };
         match timeline.onset(stall, witnessed_ms) {
@@ -155,11 +155,20 @@ impl<'a> SeatView<'a> {
     }
 
     /// Whether most of the player's spans show loss. One fault of its edge shows as loss too, but in two spans at most.
-    fn is_usually_lossy(&self, player: Option<&str>) -> bool {
+    /// An overloaded edge loses packets for longer, so a span does not count if an edge stalled any player in it.
+    fn is_usually_lossy(&self, timeline: &Timeline, player: Option<&str>) -> bool {
         let own = self.spans().filter(|it| self.player_of(it) == Some(player));
-        let losses = Vec::from_iter(own.filter_map(|it| it.loss_percent));
-        let lossy = losses.iter().filter(|&&it| it >= LOSSY_PERCENT).count();
-        lossy > 2 && 2 * lossy > losses.len()
+        let sampled = Vec::from_iter(own.filter(|it| it.loss_percent.is_some()));
+        let has_edge_fault = |span: &json::SeatSpan| {
+            timeline.seats.iter().flat_map(|it| &it.stalls).any(|it| {
+                it.is_edge_at_fault
+                    && it.wait.from_ms < span.until_unix_ms
+                    && it.wait.until_ms >= span.from_unix_ms
+            })
+        };
+        let lossy = sampled.iter().filter(|it| it.loss_percent >= Some(LOSSY_PERCENT));
+        let lossy = lossy.filter(|it| !has_edge_fault(it)).count();
+        lossy > 2 && 2 * lossy > sampled.len()
     }
 
     /// Whether another player at the same edge began to wait together with this one, and for about as long. The fault

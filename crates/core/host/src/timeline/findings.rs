@@ -147,7 +147,9 @@ impl SeatView<'_> {
                 },
                 false => finding_of(wait, Kind::Silent, Blame::Player),
             };
-            let is_own = timeline.is_own_lag(self.line, lag);
+            // A span does not say when its lag began, or whether the game was loading then.
+            let is_own =
+                self.line.troubles.lags.contains(lag) && timeline.is_own_lag(self.line, lag);
             let blame = if is_own { found.blame } else { Blame::Unknown };
             all.push((
                 self.player_at(lag.until_ms),

@@ -1,9 +1,10 @@
 use super::data::{Standstill, Timeline};
 use super::minutes::MinuteCounts;
 use super::note::{Leadership, Note, SeatStall, Wait};
+use super::roster::Roster;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::line::{Endpoint, Sample, Transport};
-use ironfield_protocol::timeline::Cause;
+use ironfield_protocol::timeline::{Blame, Cause};
 use ironfield_protocol::{CellId, NodeId, Seat};
 
 /// The start of a minute, at which the match starts too.
@@ -177,4 +178,29 @@ fn a_player_is_not_blamed_for_a_time_of_which_the_rooms_record_may_be_missing() 
         Cause::Unknown
     );
     assert_eq!(cause(vec![failover(9, 30, 200)]), Cause::Unknown);
+}
+
+#[test]
+fn loss_at_an_edge_that_stalls_other_players_is_no_evidence_against_a_line() {
+    for (is_edge_at_fault, cause) in [(false, Cause::Player), (true, Cause::Unknown)] {
+        let spans = (0..6).flat_map(|span| {
+            let wait = wait(10_000 * span + 8000, 300);
+            let stall = SeatStall { wait, is_edge_at_fault, is_leader_at_fault: false };
+            [sample(0, 10 * span + 1, 1, 9), Note::SeatStalled { seat: Seat(1), stall, start: 0 }]
+        });
+        let (timeline, _) = with(spans.chain([created(), stall(0, wait(23_000, 400))]));
+        assert_eq!(timeline.report(None, START_MS + 60_000).seats[0].stalls[0].cause, cause);
+    }
+}
+
+#[test]
+fn a_lag_that_only_a_span_shows_is_put_down_to_nobody() {
+    let mut late = sample(0, 35, 1, 9);
+    let Note::Sample { sample: it, .. } = &mut late else { unreachable!() };
+    it.lag_turns = 15;
+    let (mut timeline, _) = with([created(), sample(0, 1, 1, 9), late]);
+    timeline.roster = Some(Box::new(Roster { turn_hz: 10, ..Roster::default() }));
+    let findings = timeline.report(None, START_MS + 60_000).findings;
+    let found = Vec::from_iter(findings.iter().map(|it| (it.lag_ms, it.blame)));
+    assert_eq!(found, [(Some(1500), Blame::Unknown)]);
 }

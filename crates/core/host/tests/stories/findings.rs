@@ -506,3 +506,19 @@ fn a_dead_line_is_found_though_a_new_client_replaces_it_within_two_seconds() {
     // So far the client may also be the old one, which reloads.
     assert_eq!(story.found([Kind::ConnectionLost])[0].blame, Blame::Unknown);
 }
+
+/// A report may wait for a packet to share, and the leader keeps only the last turn at which the edge was late.
+#[test]
+#[should_panic(expected = "the servers are blamed for an earlier stall")]
+fn an_edge_is_not_blamed_for_a_stall_that_was_over_before_it_was_late() {
+    let mut story = Story::new();
+    let stall = Stall { turn: story.turns(), wait_ms: 300, ago_ms: 1500 };
+    story.run_ms(1500);
+    let turn = story.turns();
+    story.tell(|feed| ToHost::Overdue { feed, turn });
+    story.run_ms(300);
+    story.tell(|feed| ToHost::Stall { feed, seat: BOB, stall, left_late: false });
+    story.run_ms(3000);
+    let blame = story.report().findings[0].blame;
+    assert_ne!(blame, Blame::Servers, "the servers are blamed for an earlier stall");
+}

@@ -1,6 +1,6 @@
 //! Checks whom a timeline blames, against the faults and the misbehaviour that the run really had.
 
-use super::{Oracle, Verdict, require};
+use super::Oracle;
 use crate::edge::UNIX_S;
 use ironfield_protocol::timeline::{Blame, Cause, TimelineReport};
 use ironfield_protocol::{Seat, Time};
@@ -56,7 +56,7 @@ struct Claim {
 }
 
 impl Oracle {
-    /// Fails the run if a stall or a finding names a party that had no trouble at the time.
+    /// Finds each stall or finding that names a party which had no trouble at the time.
     pub(super) fn check_blame(&mut self, room: usize, report: &TimelineReport, is_new: bool) {
         for (seat, line) in (0..=u8::MAX).map(Seat).zip(&report.seats) {
             for stall in &line.stalls {
@@ -74,8 +74,8 @@ impl Oracle {
                     None => "shorter stalls of unknown cause",
                     Some(_) => "stalls with the right cause",
                 };
-                self.tally.add(name, is_new.into());
-                self.judge(verdict(is_right, room, seat, stall));
+                self.tally.add(name, (is_new && is_right).into());
+                self.judge_blame(is_right, (room, seat), stall, is_new);
             }
         }
         for finding in &report.findings {
@@ -92,8 +92,8 @@ impl Oracle {
                 None => "findings about a seat with unknown blame",
                 Some(_) => "findings about a seat with the right blame",
             };
-            self.tally.add(name, is_new.into());
-            self.judge(verdict(is_right, room, seat, finding));
+            self.tally.add(name, (is_new && is_right).into());
+            self.judge_blame(is_right, (room, seat), finding, is_new);
         }
     }
 
@@ -111,10 +111,19 @@ impl Oracle {
             Some(player) => has(player) || has(Culprit::Lines),
         }
     }
-}
 
-fn verdict(is_right: bool, room: usize, seat: Seat, claim: &impl std::fmt::Debug) -> Verdict {
-    require("timeline", is_right, || {
-        format!("a party that had no trouble is blamed, for {seat:?} of match {room}: {claim:?}")
-    })
+    fn judge_blame(
+        &mut self,
+        is_right: bool,
+        (room, seat): (usize, Seat),
+        claim: &impl std::fmt::Debug,
+        is_new: bool,
+    ) {
+        self.tally.add("verdicts that blame the wrong side", (is_new && !is_right).into());
+        self.expect("timeline-misjudges-a-stall", is_right || !self.judges_blame, || {
+            format!(
+                "a party that had no trouble is blamed, for {seat:?} of match {room}: {claim:?}"
+            )
+        });
+    }
 }
