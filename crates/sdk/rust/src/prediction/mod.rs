@@ -83,11 +83,11 @@ pub(crate) struct Predictor {
 }
 
 impl Predictor {
-    /// Notes a live turn as it arrives.
-    pub fn arrived(&mut self, now: Time, turn: &Turn, period: Duration) {
+    /// Notes a turn as it arrives. Only a live one tells the time, but any may be the last before a pause.
+    pub fn arrived(&mut self, now: Time, turn: &Turn, period: Duration, is_live: bool) {
         if turn.events().any(|event| event == Event::Paused) {
             self.clock = Clock::default();
-        } else {
+        } else if is_live {
             self.clock.arrived(now, turn.number(), period);
         }
     }

@@ -395,12 +395,14 @@ impl Session {
             self.note_lag(spec.period());
         }
         let mut release = now;
+        let mut predictor = self.predictor.as_mut().filter(|_| self.seat.is_some());
+        if let (Some(predictor), Some(spec)) = (&mut predictor, &self.spec) {
+            predictor.arrived(now, turn, spec.period(), live);
+        }
         if let Some(spec) = self.spec.as_ref().filter(|_| live) {
             let even = self.jitter.release(now, spec.period());
-            match self.predictor.as_mut().filter(|_| self.seat.is_some()) {
-                Some(predictor) => predictor.arrived(now, turn, spec.period()),
-                None if self.config.jitter_buffer => release = even,
-                None => {}
+            if self.config.jitter_buffer && predictor.is_none() {
+                release = even;
             }
             self.hedge.new_turn(now, spec.period());
             self.route.progressed(now, self.hedge.turn_due(), self.jitter.mean);

@@ -193,3 +193,22 @@ fn a_game_that_stops_playing_holds_a_bounded_number_of_turns_and_misses_none() {
     rig.wait(20);
     assert_eq!((rig.session.played_turns(), rig.conns[1].start()), (count, Start::Turn(count)));
 }
+
+#[test]
+fn nothing_is_guessed_in_a_pause_that_began_while_the_player_was_away() {
+    let turns_ahead = |rig: &mut Rig| {
+        while rig.session.next_guess(rig.now).is_some() {}
+        rig.session.prediction_stats().turns_ahead
+    };
+    let mut rig = Rig::playing(1);
+    turns_ahead(&mut rig);
+    rig.live(0, 3);
+    rig.wait(150);
+    assert!(turns_ahead(&mut rig) > 0);
+    rig.hang_up(0);
+    let paused = rig.close(&[], &[Event::Paused]);
+    rig.welcome(1);
+    rig.deliver(1, paused);
+    rig.wait(300);
+    assert_eq!((rig.played.len(), turns_ahead(&mut rig)), (paused + 1, 0));
+}
