@@ -36,13 +36,19 @@ The simulator's check is coarse. It accepts a verdict if the named side had any 
 
 ## What fresh seeds found afterwards
 
-The table's 0 did not last. Of the first 480 seeds of `--all` from 91000000, three had wrong blame:
+The table's 0 did not last. Of about 1,350 seeds of `--all` from 91000000, four had wrong blame, of three kinds:
 
 - In format 3, a span's lag was put down to the device, though the game was reloading. Such a lag is now of unknown cause.
 - An overloaded edge lost packets for 16 s, which passed for a lossy line. A span no longer counts if an edge stalled any player in it.
 - A stall on a lossy line was put down to an edge that had no fault. That run's cause was not traced. One way to it is open as `timeline-misjudges-a-stall`.
 
-At one seed in 160, the check would fail the fixed seeds whenever some change moved their randomness. So it fails a run only in sweeps and in the timelines' own tests.
+Then 1,600 seeds from 92000000 had five more:
+
+- In two, a game was called silent while a lost edge held its hashes back. Those hashes no longer count.
+- In one, the simulator did not know that a bot which vouches late is at fault.
+- In two, a player was blamed under overload, once for 9 s without a connection. They are open.
+
+At one seed in about 300, the check would fail the fixed seeds whenever some change moved their randomness. So it fails a run only in sweeps and in the timelines' own tests.
 Elsewhere it counts, and the default mode's fixed seeds must have under one wrong verdict for 200 stalls with the right cause. Before this work they had about one for 26.
 
 ## Wrong guesses

@@ -136,7 +136,9 @@ impl Bot {
         let mut checker = world.oracle.checker(room, pass.seat, generation, behaviour);
         checker.is_viewer = is_viewer;
         let older_place = if world.scenario.predicts { 3 } else { world.scenario.seed % 4 };
-        if let (Behaviour::Silent | Behaviour::Slow, Some(seat)) = (behaviour, pass.seat) {
+        if let (Behaviour::Silent | Behaviour::Slow | Behaviour::Tardy, Some(seat)) =
+            (behaviour, pass.seat)
+        {
             let from = Time::ZERO + plan.misbehaves_from;
             world.oracle.troubles.add(Culprit::Player(room, seat), from, Duration::MAX);
         }

@@ -160,7 +160,14 @@ impl Leading<'_> {
         // A client can claim any lag, but cannot be behind by more turns than there are.
         let turns = turns.min(hosted.room.turns().try_into().unwrap_or(u16::MAX));
         let lag_ms = (hosted.room.spec().period() * turns.into()).as_millis() as u64;
+        // Hashes that a lost edge has held back say nothing about the game.
+        let due = hosted.room.turns() - TurnNumber::from(turns);
+        let is_held_back = !is_told
+            && self.leader.led(slot).is_some_and(|led| {
+                led.subscribers.places[seat].was_edge_lost_since(due, hosted.room.spec())
+            });
         if let Some(needs) = Needs::met_by(self.cx.formats.in_use)
+            && !is_held_back
             && lag_ms >= NOTICED_LAG_MS
             && hosted.room.is_in_play(seat)
         {

@@ -522,3 +522,15 @@ fn an_edge_is_not_blamed_for_a_stall_that_was_over_before_it_was_late() {
     let blame = story.report().findings[0].blame;
     assert_ne!(blame, Blame::Servers, "the servers are blamed for an earlier stall");
 }
+
+#[test]
+fn a_game_is_not_called_silent_for_the_hashes_that_its_edge_has_held_back() {
+    let mut story = Story::new();
+    let turn = story.turns();
+    story.tell(|feed| ToHost::Overdue { feed, turn });
+    story.players[1].is_silent = true;
+    story.run_ms(5000);
+    story.players[1].is_silent = false;
+    story.run_ms(8000);
+    story.found([]);
+}
