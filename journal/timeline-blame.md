@@ -48,7 +48,9 @@ Then 1,600 seeds from 92000000 had five more:
 - In one, the simulator did not know that a bot which vouches late is at fault.
 - In two, a player was blamed under overload, once for 9 s without a connection. They are open.
 
-At one seed in about 300, the check would fail the fixed seeds whenever some change moved their randomness. So it fails a run only in sweeps and in the timelines' own tests.
+With those fixes, 1,600 seeds from 94000000 had two, which were not traced: a silent game in a large match (94000134), and a lost connection in an upgrade (94000344).
+
+At one seed in several hundred, the check would fail the fixed seeds whenever some change moved their randomness. So it fails a run only in sweeps and in the timelines' own tests.
 Elsewhere it counts, and the default mode's fixed seeds must have under one wrong verdict for 200 stalls with the right cause. Before this work they had about one for 26.
 
 ## Wrong guesses

@@ -2,7 +2,7 @@
 
 use crate::rig::*;
 use ironfield_protocol::NodeId;
-use ironfield_server_archive::{Attachment, Lookup};
+use ironfield_server_archive::{Attachment, Lookup, Name};
 use std::fs;
 
 /// Checks every kind of denial, and that no match could be released.
@@ -53,7 +53,8 @@ async fn a_store_that_has_just_failed_its_check_is_not_written_to_before_the_rev
     let (host, replays) = (cell.host(0), site.object("replays"));
     assert!(host.archive().store().ensure_in_place().await.is_err());
     assert!(host.archive().store().mark_number().is_some(), "the review has come already");
-    assert!(host.offer(other(1)).await.is_err());
+    let (status, replay) = other(1);
+    assert!(host.archive().store().put(Name::Replay(status.id), replay).await.is_err());
     assert!(!replays.exists(), "the emptied store has been written to");
 }
 
