@@ -1,7 +1,6 @@
 //! Checks whom a timeline blames, against the faults and the misbehaviour that the run really had.
 
-use super::Oracle;
-use crate::edge::UNIX_S;
+use crate::tally::Tally;
 use ironfield_protocol::timeline::{Blame, Cause, TimelineReport};
 use ironfield_protocol::{Seat, Time};
 use std::ops::RangeInclusive;
@@ -26,21 +25,24 @@ pub enum Culprit {
 }
 
 /// Each trouble of a run, with its time in Unix milliseconds.
-#[derive(Default)]
-pub struct Troubles(Vec<(Culprit, RangeInclusive<u64>)>);
-
-pub(super) fn unix_ms(time: Time) -> u64 {
-    1000 * UNIX_S + time.as_nanos() / 1_000_000
+pub struct Troubles {
+    start_unix_ms: u64,
+    all: Vec<(Culprit, RangeInclusive<u64>)>,
 }
 
 impl Troubles {
+    pub fn new(start_unix_ms: u64) -> Troubles {
+        Troubles { start_unix_ms, all: Vec::new() }
+    }
+
     pub fn add(&mut self, culprit: Culprit, from: Time, lasts: Duration) {
         let lasts_ms = lasts.as_millis().min(u32::MAX.into()) as u64;
-        self.0.push((culprit, unix_ms(from)..=unix_ms(from) + lasts_ms + RECOVERY_MS));
+        let from_ms = self.start_unix_ms + from.as_nanos() / 1_000_000;
+        self.all.push((culprit, from_ms..=from_ms + lasts_ms + RECOVERY_MS));
     }
 
     fn has(&self, culprit: Culprit, time: &RangeInclusive<u64>) -> bool {
-        self.0.iter().any(|(it, during)| {
+        self.all.iter().any(|(it, during)| {
             *it == culprit
                 && during.start().saturating_sub(MISDATED_MS) <= *time.end()
                 && time.start() <= during.end()
@@ -55,9 +57,16 @@ struct Claim {
     time: RangeInclusive<u64>,
 }
 
-impl Oracle {
-    /// Finds each stall or finding that names a party which had no trouble at the time.
-    pub(super) fn check_blame(&mut self, room: usize, report: &TimelineReport, is_new: bool) {
+impl Troubles {
+    /// Describes each stall or finding that names a party which had no trouble at the time. It counts them all if the report `is_new`.
+    pub(super) fn wrong_blame(
+        &self,
+        room: usize,
+        report: &TimelineReport,
+        is_new: bool,
+        tally: &mut Tally,
+    ) -> Vec<String> {
+        let mut wrong = Vec::new();
         for (seat, line) in (0..=u8::MAX).map(Seat).zip(&report.seats) {
             for stall in &line.stalls {
                 let culprit = match stall.cause {
@@ -68,14 +77,14 @@ impl Oracle {
                 let claim = Claim { culprit, time: stall.from_unix_ms..=stall.until_unix_ms };
                 let is_right = self.is_right(&claim, report);
                 let is_long = stall.until_unix_ms - stall.from_unix_ms > LONG_MS;
-                self.tally.add("stalls of over 1.5 s", (is_new && is_long).into());
+                tally.add("stalls of over 1.5 s", (is_new && is_long).into());
                 let name = match culprit {
                     None if is_long => "stalls of over 1.5 s of unknown cause",
                     None => "shorter stalls of unknown cause",
                     Some(_) => "stalls with the right cause",
                 };
-                self.tally.add(name, (is_new && is_right).into());
-                self.judge_blame(is_right, (room, seat), stall, is_new);
+                tally.add(name, (is_new && is_right).into());
+                wrong.extend((!is_right).then(|| format!("{seat:?} of match {room}: {stall:?}")));
             }
         }
         for finding in &report.findings {
@@ -92,13 +101,15 @@ impl Oracle {
                 None => "findings about a seat with unknown blame",
                 Some(_) => "findings about a seat with the right blame",
             };
-            self.tally.add(name, (is_new && is_right).into());
-            self.judge_blame(is_right, (room, seat), finding, is_new);
+            tally.add(name, (is_new && is_right).into());
+            wrong.extend((!is_right).then(|| format!("{seat:?} of match {room}: {finding:?}")));
         }
+        tally.add("verdicts that blame the wrong side", u64::from(is_new) * wrong.len() as u64);
+        wrong
     }
 
     fn is_right(&self, Claim { culprit, time }: &Claim, report: &TimelineReport) -> bool {
-        let has = |culprit| self.troubles.has(culprit, time);
+        let has = |culprit| self.has(culprit, time);
         match *culprit {
             None => true,
             // Servers also hand over and stall with no fault. `invents_no_stall` checks the room's stalls.
@@ -110,20 +121,5 @@ impl Oracle {
             }
             Some(player) => has(player) || has(Culprit::Lines),
         }
-    }
-
-    fn judge_blame(
-        &mut self,
-        is_right: bool,
-        (room, seat): (usize, Seat),
-        claim: &impl std::fmt::Debug,
-        is_new: bool,
-    ) {
-        self.tally.add("verdicts that blame the wrong side", (is_new && !is_right).into());
-        self.expect("timeline-misjudges-a-stall", is_right || !self.judges_blame, || {
-            format!(
-                "a party that had no trouble is blamed, for {seat:?} of match {room}: {claim:?}"
-            )
-        });
     }
 }

@@ -1,8 +1,8 @@
 //! Checks the timeline that goes to the archive with a match, against the times at which its turns were written.
 
-use super::blame::unix_ms;
 use super::model::MatchModel;
 use super::{Oracle, Verdict, require};
+use crate::edge::UNIX_S;
 use crate::scenario::FaultMode;
 use ironfield_core_host::timeline::data::Timeline;
 use ironfield_protocol::timeline::{Blame, Cause, FindingKind, TimelineReport};
@@ -30,7 +30,11 @@ impl Oracle {
             self.judge(misses_no_stall(&self.models[room], timeline));
         }
         let is_new = !self.timelines_tallied.contains(&room);
-        self.check_blame(room, &report, is_new);
+        for claim in self.troubles.wrong_blame(room, &report, is_new, &mut self.tally) {
+            self.expect("timeline-misjudges-a-stall", !self.judges_blame, || {
+                format!("a party that had no trouble is blamed, for {claim}")
+            });
+        }
         if !is_new {
             return;
         }
@@ -77,6 +81,10 @@ impl Oracle {
         let blamed = blamed.filter(|it| !matches!(it.blame, Blame::Servers | Blame::Unknown));
         tally.add("findings that blame a player", blamed.count() as u64);
     }
+}
+
+fn unix_ms(time: Time) -> u64 {
+    1000 * UNIX_S + time.as_nanos() / 1_000_000
 }
 
 fn calls_no_stall_smooth(report: &TimelineReport) -> Verdict {
