@@ -29,3 +29,15 @@ It still shares short locks with the API's main thread, which can therefore wait
 - **Every `Inspect` waits for a turn.** Each official's order begins with one, and would take 50 ms longer.
 - **The whole connection on the background thread.** That would move the parsing of HTTP too, but a matchmaker sends its orders over the same connection.
 - **The background thread writes its own audit lines.** That saves wake-ups, but a starved thread would hold the lock of standard error, for which every order waits.
+
+## What it gained
+
+Microseconds of all four hosts' API, audit, log and replica threads for each pass, less their time at rest, with 64 callers and 125 live matches. These are three runs of each build in turn, on a machine that had other light work.
+
+| | c680512f | a9b1189e |
+|---|---|---|
+| Each host's first pass for a match, 125 a second | 4,200, 4,702, 4,870 | 1,941, 1,497, 2,102 |
+| Further ones, 125 a second | 5,256, 4,839, 4,823 | 1,164, 1,046, 1,277 |
+| 1,000 a second | 2,461, 2,157, 2,583 | 951, 963, 928 |
+
+**That is 2.5 to 4 times cheaper, and the aim was ten.** The log and the replica thread no longer pay anything that shows. What is left is the HTTP request on the API's thread, the background thread's work, and the audit line.

@@ -1,7 +1,7 @@
 //! Buckets that have never worked, or cannot be trusted.
 
 use crate::archive::{end, plan_s3, start_s3};
-use crate::lab::{Lab, text};
+use crate::lab::{Lab, text, until};
 use crate::seaweed::{IN_BUCKET, Seaweed};
 use reqwest::Method;
 use std::io::{BufRead, BufReader, Read, Write};
@@ -15,8 +15,12 @@ fn assert_health_fails_for(lab: &Lab, cause: &str) {
     lab.await_problem(1, cause);
     let health = lab.run(1, "admin health");
     assert_eq!(health.status.code(), Some(1), "{}", text(&health));
-    let log = std::fs::read_to_string(lab.path("node-1.log")).unwrap();
-    assert!(log.contains(cause) && !(log + &text(&health)).contains("SECRET"));
+    // `health` has every host's problems, so another host may have met the error before this one.
+    let log = until("host 1 has logged the cause", || {
+        std::fs::read_to_string(lab.path("node-1.log")).ok().filter(|log| log.contains(cause))
+    });
+    let printed = log + &text(&health);
+    assert!(!printed.contains("SECRET"), "{printed}");
 }
 
 #[test]
