@@ -102,3 +102,18 @@ Two groups of TLS players that close together take an edge over 20 ms, so they a
 **What stands in the way.** Each turn is one packet to each player, and one ACK back, which are 10 of the 12.7 packets. Linux holds an ACK for 40 ms, or for the round trip if that is longer, and no option raises that.
 So the next turn, 100 ms on, cannot share it. Only 40% of inputs could share a packet with an ACK, unless the SDK held them back, which would risk a whole period. The core is full near 700 matches, so 1.2 times the 560 to 650 that it held is out of reach.
 What is left is to send fewer turns, by holding empty ones, which makes games buffer more.
+
+## Old and new in turn
+
+Unshortened rows on one quiet machine, fd37aaa1's servers in turn with a9b1189e. Each side has its own bots, and the new ones speak version 3.
+
+| Row | Servers | Bystanders' worst second | Gap p99 | Join p99 | Violations | Waited for real cores, s |
+|---|---|---|---|---|---|---|
+| `burst-tls` | fd37aaa1 | 292, 275, 359 | 374, 320, 407 | 1,434, 1,274, 1,366 | 0, 0, 81 | 11, 1, 264 |
+| `burst-tls` | a9b1189e | 382, 362, 338 | 495, 396, 431 | 2,099, 1,798, 1,760 | **135, 63, 44** | 23, 8, 19 |
+| `burst-udp` | a9b1189e | 250 | 345 | 1,958 | 0 | |
+| `burst-full`, 67,844 players | fd37aaa1 | 239 | 578 | 54,682 | 93 | |
+| `burst-full`, 60,188 players | a9b1189e | 131 | 282 | 51,814 | 103 | |
+
+**Over TLS the new build is worse, in every run.** We have not found which change did it. Lean turns cost the edge more instructions, cohorts are smaller, and guests take up to half of a full thread.
+`burst-full`'s slow joins are as slow on fd37aaa1, so the thread for passes did not cause them. Admission now takes 11% fewer players there.
