@@ -75,6 +75,17 @@ impl HttpService for Service {
     }
 }
 
+/// Tells apart the requests that clouds price differently.
+fn kind(request: &HttpRequest) -> &'static str {
+    let is_listing = request.uri().query().is_some_and(|it| it.contains("list-type="));
+    match *request.method() {
+        Method::GET if is_listing => "list",
+        Method::GET | Method::HEAD => "read",
+        Method::DELETE => "delete",
+        _ => "write",
+    }
+}
+
 fn completes_an_upload(request: &HttpRequest) -> bool {
     let mut parameters = request.uri().query().unwrap_or_default().split('&');
     request.method() == Method::POST && parameters.any(|it| it.starts_with("uploadId="))
@@ -109,6 +120,8 @@ impl Transport {
             let signed = self.signer.sign(request.clone()).await;
             let signed =
                 signed.map_err(|it| HttpError::new_boxed(HttpErrorKind::Unknown, it.into()))?;
+            metrics::counter!("ironfield_archive_requests_total", "kind" => kind(&request))
+                .increment(1);
             let bytes = request.body().content_length();
             let mut open = Open(self, self.requests().begin(self.now(), bytes, earlier_tries));
             let verdict = tokio::select! {

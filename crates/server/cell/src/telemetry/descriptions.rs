@@ -204,6 +204,10 @@ const COUNTERS: &[Description] = &[
         "Attempts to archive a match that failed and will be repeated",
     ),
     (
+        "ironfield_archive_requests_total",
+        "Requests to the store, by `kind`: `read`, `write`, `list` or `delete`",
+    ),
+    (
         "ironfield_archive_requests_resent_total",
         "Requests to the store that were sent again, because only later ones were answered",
     ),
