@@ -169,6 +169,7 @@ before the first release.
 | [small-machines](small-machines.md) | Tuning for one-core machines. |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of a command on 40 small machines, beside its limit. |
 | [thousand-machines](thousand-machines.md) | Slow first packets, and a procedure that fits 1,000 machines. |
+| [dress-rehearsal](dress-rehearsal.md) | Bots that may leave a starved machine, the rule for their own times, the size of a cell, and the stores. |
 | [one-core-runs](one-core-runs.md) | The league on up to 100 one-core machines, which carried 35% of their share. |
 | [deployment](deployment.md) | The runbook's commands are run as written, under systemd and in a container. |
 | [build](build.md) | One quick build for trying Ironfield, and one for production. |

@@ -6,8 +6,8 @@
 
 use crate::clock;
 use ironfield_protocol::api::{
-    Cluster, CreateMatch, Created, MatchPage, MatchStatus, NodeStatus, Pass, PassRequest, Passes,
-    Problem,
+    Cluster, CreateMatch, Created, FeedPage, MatchPage, MatchStatus, NodeStatus, Pass, PassRequest,
+    Passes, Problem,
 };
 use ironfield_protocol::{CellId, MatchId, MatchSpec, Time};
 use ironfield_server_net::Trust;
@@ -208,6 +208,12 @@ impl Api {
         self.call(Method::GET, &format!("/v1/matches/{id}/replay"), |it| {
             it.timeout(TRANSFER_TIMEOUT)
         })
+    }
+
+    /// Returns the page of this cell's results feed that follows `cursor`.
+    pub fn feed(&self, cursor: &str) -> Result<FeedPage, ApiError> {
+        let path = format!("/v1/feed?cell={}", self.cell()?);
+        self.json(Method::GET, &path, |it| it.query(&[("cursor", cursor)]))
     }
 
     pub fn cluster(&self) -> Result<Cluster, ApiError> {

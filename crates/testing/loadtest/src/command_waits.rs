@@ -46,6 +46,20 @@ impl CommandWaits {
         self.prompt.iter_mut().take(gone).for_each(|count| *count = 0);
         self.slow.retain(|&(second, _)| second >= from);
     }
+
+    pub fn forget(&mut self, is_forgotten: impl Fn(u32) -> bool) {
+        let counts = (self.first_second..).zip(&mut self.prompt);
+        counts.filter(|(second, _)| is_forgotten(*second)).for_each(|(_, count)| *count = 0);
+        self.slow.retain(|&(second, _)| !is_forgotten(second));
+    }
+
+    /// Returns each second, wait and number of commands. A prompt command has the longest wait that it can have had.
+    pub fn iter(&self, period: u32) -> impl Iterator<Item = (u32, u32, u8)> {
+        let counts = (self.first_second..).zip(&self.prompt).filter(|(_, count)| **count > 0);
+        let prompt =
+            counts.map(move |(second, &count)| (second, period + PROMPT_OVER_PERIOD, count));
+        prompt.chain(self.slow.iter().map(|&(second, wait)| (second, wait, 1)))
+    }
 }
 
 /// The commands of a set of players, in each second of a span.
@@ -62,12 +76,11 @@ impl CommandSeconds {
         }
     }
 
-    /// Adds one player. A prompt command counts with the longest wait that it can have had.
     pub fn add(&mut self, player: &CommandWaits, period: u32) {
-        let counts = (player.first_second..).zip(&player.prompt).filter(|(_, count)| **count > 0);
-        let prompt = counts.map(|(second, &count)| (second, period + PROMPT_OVER_PERIOD, count));
-        let slow = player.slow.iter().map(|&(second, wait)| (second, wait, 1));
-        for (second, wait, count) in prompt.chain(slow) {
+        if self.waits.is_empty() {
+            return;
+        }
+        for (second, wait, count) in player.iter(period) {
             let index = second.checked_sub(self.first_second);
             if let Some(waits) = index.and_then(|it| self.waits.get_mut(it as usize)) {
                 waits.record_many(wait, count.into());

@@ -34,13 +34,50 @@ pub type InputId = (u8, InputSeq, String);
 #[derive(Serialize)]
 #[serde(tag = "e", rename_all = "snake_case")]
 pub enum Line<'a> {
-    Begin { clock: &'a str, err: f64, files: u32, origin_ns: u64 },
+    Begin {
+        clock: &'a str,
+        err: f64,
+        files: u32,
+        origin_ns: u64,
+    },
     Done,
-    Fault { t: f64, until: f64, machines: usize, majority: bool, rooms: Vec<String>, kind: &'a str },
-    Outage { t: f64, until: f64, room: &'a str },
-    Room { t: f64, room: &'a str, rate: u8, seats: u8, preloaded: TurnNumber, id: String },
-    Start { t: f64, room: &'a str },
-    End { t: f64, room: &'a str },
+    Fault {
+        t: f64,
+        until: f64,
+        machines: usize,
+        majority: bool,
+        rooms: Vec<String>,
+        kind: &'a str,
+    },
+    #[serde(rename = "fault")]
+    Starved {
+        t: f64,
+        until: f64,
+        machines: usize,
+        majority: bool,
+        only: String,
+    },
+    Outage {
+        t: f64,
+        until: f64,
+        room: &'a str,
+    },
+    Room {
+        t: f64,
+        room: &'a str,
+        rate: u8,
+        seats: u8,
+        preloaded: TurnNumber,
+        id: String,
+    },
+    Start {
+        t: f64,
+        room: &'a str,
+    },
+    End {
+        t: f64,
+        room: &'a str,
+    },
 }
 
 #[derive(Serialize)]

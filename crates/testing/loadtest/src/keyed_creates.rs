@@ -57,7 +57,8 @@ pub fn run(context: &ShardContext, period: Duration) -> Vec<KeyedCreate> {
         let (entry, id) = create(&near, &key, None, at_ms);
         log.push(entry);
         // If this fails, the match ends by itself, since nobody joins it.
-        last = id.inspect(|&id| drop(near.end(id))).map(|id| (key, id));
+        id.filter(|&id| near.end(id).is_ok()).into_iter().for_each(|id| context.saw_end(id));
+        last = id.map(|id| (key, id));
     }
     log
 }

@@ -25,6 +25,10 @@ impl LateTurns {
         self.0.retain(|&(began_ms, _)| began_ms >= from_ms);
     }
 
+    pub fn retain(&mut self, keeps: impl Fn(&(RunMs, u32)) -> bool) {
+        self.0.retain(keeps);
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (RunMs, u32)> {
         self.0.iter().copied()
     }

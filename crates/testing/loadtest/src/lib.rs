@@ -19,6 +19,7 @@ mod clock;
 pub mod cluster;
 mod command_waits;
 mod context;
+mod feed;
 mod histogram;
 mod history;
 mod inputs;

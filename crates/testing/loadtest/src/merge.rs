@@ -1,13 +1,14 @@
 //! `ironfield league merge` makes one report and one history from the results of many shards, and
 //! from a list of the faults that the user injected. If the machines had witnesses, it makes a second
-//! report and history, in which the stalls and silences that they saw are faults too.
+//! report and history, in which the stalls and silences that they saw are faults too, and the times of
+//! bots whose own machine was starved are set aside.
 
 use crate::history::Clock;
 use crate::placement::{Layout, Placement, host_of};
 use crate::plan::{MatchKey, Plan};
 use crate::remote::{HISTORY_FILE, ShardFile, TALLY_FILE};
 use crate::report::{
-    self, InjectedFault, Machines, RunResults, Shard, Source, Witnesses, returned,
+    self, InjectedFault, Machines, RunResults, Shard, Source, Witnesses, returned, starved,
 };
 use crate::tally::{self, Violations};
 use crate::witness::entry::LOG_FILE;
@@ -117,6 +118,7 @@ pub fn run(options: &Options) -> Result<bool> {
         clock: Clock { name: "faults".into(), err_ms: faults.err_ms, origin_ns: 0 },
         start_t: 0.0,
         machines: None,
+        starved: BTreeMap::new(),
         workload,
         shards,
         violations,
@@ -151,6 +153,7 @@ fn publish_both(mut results: RunResults, testimony: &Testimony, out: &Path) -> R
     report::publish(&results, Some(witnesses.clone()), out)?;
     println!("\nUnder the rule:");
     results.injected_faults.extend(witnessed);
+    starved::set_aside(&mut results, testimony);
     report::publish(&results, Some(Witnesses { rule_applied: true, ..witnesses }), &under_rule)
 }
 

@@ -14,7 +14,7 @@ const SPECTATORS_RECORDED_MAX: u32 = 20;
 const SPECTATORS_IN_CELL_MAX: u32 = 100;
 /// The most cells from which matches are sampled, so that a large run's history comes from a few
 /// dozen machines and not from all.
-const CELLS_SAMPLED_MAX: usize = 4;
+const CELLS_SAMPLED_MAX: usize = 5;
 
 /// The turns that all the players of a full small match are sent in a second, at the usual rate.
 const SMALL_MATCH_TURNS_PER_S: usize = 80;

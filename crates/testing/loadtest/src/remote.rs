@@ -7,6 +7,7 @@
 use crate::api::{Access, Api};
 use crate::clock;
 use crate::context::{Assignment, Edges, Ramp, ShardContext};
+use crate::feed;
 use crate::history::Clock;
 use crate::keyed_creates;
 use crate::monitor::ServerMonitor;
@@ -60,13 +61,16 @@ pub struct Options {
     /// Which edge bots dial first
     #[arg(long, value_enum, default_value_t = Edges::Leader)]
     edges: Edges,
-    /// With `--edges local`, at least this share of the players dial their leader's machine all the
+    /// With `--edges local` or `nearest`, at least this share of the players dial their leader's machine all the
     /// same, and keep a standby
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=100))]
     roaming_percent: u32,
     /// This often, also create a match that has an idempotency key and names no cell
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u16).range(1..))]
     keyed_create_every_s: Option<u16>,
+    /// Follow the results feed, so that the report can check that every ended match is in it
+    #[arg(long, conflicts_with = "anywhere")]
+    read_feed: bool,
     /// Leave each match's cell to the cluster, and have bots follow their passes. There must be only one shard
     #[arg(long, requires = "shard", conflicts_with_all = ["cells", "edges", "keyed_create_every_s"])]
     anywhere: bool,
@@ -186,6 +190,7 @@ pub fn run(run: RunOptions, (index, shards): (u32, u32), options: &Options) -> R
             let period = options.keyed_create_every_s.map(|it| Duration::from_secs(it.into()));
             period.map_or(Vec::new(), |period| keyed_creates::run(&context, period))
         });
+        let feed = scope.spawn(|| options.read_feed.then(|| feed::follow(&context)).flatten());
         let mut line = ProgressLine::default();
         while !bots.is_finished() {
             let run_s = (clock::now() >= start).then(|| (clock::now() - start).as_secs_f64());
@@ -195,8 +200,9 @@ pub fn run(run: RunOptions, (index, shards): (u32, u32), options: &Options) -> R
         let servers = servers.join().expect("a panic has been reported already");
         let keyed_creates = creates.join().expect("a panic has been reported already");
         let mut tally = bots.join().expect("a panic has been reported already")?;
+        let feed = feed.join().expect("a panic has been reported already");
         tally.keyed_creates.extend(keyed_creates);
-        anyhow::Ok(Tally { servers, ..tally })
+        anyhow::Ok(Tally { servers, feed, ..tally })
     })?;
     let violations = tally.populations.iter().flat_map(|counts| &counts.violations.first);
     let held = violations.inspect(|violation| eprintln!("VIOLATION {violation}")).count() == 0;

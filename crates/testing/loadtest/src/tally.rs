@@ -10,8 +10,9 @@ use crate::lag::Lag;
 use crate::late_turns::LateTurns;
 use crate::plan::MatchKey;
 use anyhow::Context;
-use ironfield_protocol::{GroupId, NodeId, Seat, TurnNumber};
+use ironfield_protocol::{GroupId, MatchId, NodeId, Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::path::Path;
 
 /// The compression level of a tally's file. It is high because tallies are small and a thousand of
@@ -30,6 +31,10 @@ pub struct Tally {
     /// The measurements of the servers that this shard monitored, if any.
     pub servers: ServerLog,
     pub keyed_creates: Vec<KeyedCreate>,
+    /// The matches that this shard saw end.
+    pub ended: BTreeSet<MatchId>,
+    /// The results in the feed of this shard's cell, if this shard read it.
+    pub feed: Option<BTreeSet<MatchId>>,
 }
 
 /// One create that had an idempotency key and named no cell.
@@ -110,6 +115,8 @@ pub struct ClientLog {
     pub edges: Vec<(RunMs, NodeId)>,
     pub disruptions: Vec<Disruption>,
     pub late_turns: LateTurns,
+    /// When each late wait began, and the lowest byte of the turn that ended it.
+    pub awaited: Vec<(RunMs, u8)>,
     pub commands: CommandWaits,
     pub fingerprints: Vec<Fingerprint>,
 }
@@ -231,6 +238,7 @@ impl Tally {
         self.clients.extend(other.clients);
         self.rooms.extend(other.rooms);
         self.keyed_creates.extend(other.keyed_creates);
+        self.ended.extend(other.ended);
         self.lag.add(&other.lag);
     }
 }

@@ -11,6 +11,9 @@ pub struct Traffic {
     pub player_turns: f64,
     pub to_peers_bytes: f64,
     pub match_turns: f64,
+    pub store_reads: f64,
+    /// Listings count as writes, since they have the same price.
+    pub store_writes: f64,
 }
 
 impl Traffic {
@@ -24,11 +27,16 @@ impl Traffic {
             let values = metrics.lines().filter_map(|line| line.strip_prefix(name));
             values.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).sum()
         };
+        let requests = |kind: &str| -> f64 {
+            total(&format!("ironfield_archive_requests_total{{kind=\"{kind}\""))
+        };
         Traffic {
             to_clients_bytes: total("ironfield_edge_egress_bytes_total"),
             player_turns: total("ironfield_edge_player_turns_total"),
             to_peers_bytes: total("ironfield_peer_sent_bytes_total"),
             match_turns: total("ironfield_turns_saved_total"),
+            store_reads: requests("read"),
+            store_writes: requests("write") + requests("list"),
         }
     }
 
@@ -56,6 +64,8 @@ impl Traffic {
             player_turns: each(self.player_turns, other.player_turns),
             to_peers_bytes: each(self.to_peers_bytes, other.to_peers_bytes),
             match_turns: each(self.match_turns, other.match_turns),
+            store_reads: each(self.store_reads, other.store_reads),
+            store_writes: each(self.store_writes, other.store_writes),
         }
     }
 }

@@ -17,7 +17,7 @@ pub mod timings;
 pub use env::{BotEnv, Next};
 
 use crate::clock;
-use crate::context::{BotSpec, ShardContext, Visit};
+use crate::context::{BotSpec, Edges, ShardContext, Visit};
 use crate::history::ClientRecorder;
 use crate::plan::MatchPlan;
 use crate::tally::Counts;
@@ -78,7 +78,9 @@ impl Bot {
             resync: false,
             trace: recorder.is_some(),
         };
-        let roams = seat.is_some() && config.standby && pass.edges.len() > 1;
+        let begins_at_home = context.assignment.edges == Edges::Nearest
+            && !context.placement.roams(match_plan.key.slot);
+        let roams = seat.is_some() && config.standby && pass.edges.len() > 1 && !begins_at_home;
         let mut timings = Timings::new(&match_plan, id, seat, adversary.is_none(), roams);
         timings.predicts = context.plan.workload.matches[match_plan.population].predict
             && seat.is_some()

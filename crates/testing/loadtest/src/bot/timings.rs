@@ -8,7 +8,7 @@ use super::env::BotEnv;
 use crate::command_waits::CommandWaits;
 use crate::context::ShardContext;
 use crate::histogram::tenths_of_ms;
-use crate::late_turns::LateTurns;
+use crate::late_turns::{LateTurns, ON_TIME_OVER_PERIOD_MS};
 use crate::plan::MatchPlan;
 use crate::tally::{ClientLog, Disruption, Fingerprint};
 use ironfield_protocol::smoothness::is_stall;
@@ -70,6 +70,7 @@ impl Timings {
             edges: Vec::new(),
             disruptions: Vec::new(),
             late_turns: LateTurns::default(),
+            awaited: Vec::new(),
             commands: CommandWaits::default(),
             fingerprints: Vec::new(),
         };
@@ -150,6 +151,9 @@ impl Timings {
             return;
         }
         let gap_ms = (now - since).as_micros().div_ceil(1000) as u32;
+        if gap_ms > self.period.as_millis() as u32 + ON_TIME_OVER_PERIOD_MS {
+            self.log.awaited.push((window.run_ms(since), number as u8));
+        }
         if is_stall(now - since, self.period, interrupted) {
             if since > self.disruption_until {
                 self.log.disruptions.push(Disruption::default());

@@ -24,6 +24,9 @@ pub enum Edges {
     /// every turn. Roaming players dial their leader all the same, and a spectator of another cell's
     /// match follows its pass.
     Local,
+    /// Like `local`, but a bot also knows the cell's other edges. It keeps a standby there, and is
+    /// free to move.
+    Nearest,
 }
 
 pub struct EdgeSelector {
@@ -50,8 +53,8 @@ impl EdgeSelector {
     pub fn select(&self, mut pass: Pass, is_recorded: bool, roams: bool) -> Pass {
         let is_in_own_cell = pass.match_id.cell() == self.own.cell;
         let wanted = match self.edges {
-            Edges::Local if !is_in_own_cell => return pass,
-            Edges::Local if roams => Edges::Leader,
+            Edges::Local | Edges::Nearest if !is_in_own_cell => return pass,
+            Edges::Local | Edges::Nearest if roams => Edges::Leader,
             edges => edges,
         };
         let order = match pass.seat {
@@ -84,7 +87,7 @@ impl EdgeSelector {
                 });
                 edges.first()
             }
-            Edges::Local => Some(&self.own.edge),
+            Edges::Local | Edges::Nearest => Some(&self.own.edge),
         };
         if let Some(first) = first.cloned() {
             edges.retain(|edge| edge.node != first.node);
@@ -112,14 +115,14 @@ mod tests {
     }
 
     #[test]
-    fn a_local_bot_leaves_its_machine_only_to_roam_or_to_watch_another_cell() {
-        let selector = EdgeSelector {
-            edges: Edges::Local,
+    fn a_bot_begins_on_its_own_machine_unless_it_roams_or_watches_another_cell() {
+        let selector = |edges| EdgeSelector {
+            edges,
             own: host(1),
             nodes: (1..=3).map(host).collect(),
             edge_threads: BTreeMap::new(),
         };
-        let select = |cell, seat, listed: &[u32], roams| -> Vec<u32> {
+        let select = |wanted, cell, seat, listed: &[u32], roams| -> Vec<u32> {
             let match_id = MatchId::new(CellId(cell), GroupId([1; 6]), 1);
             let edges = listed.iter().map(|&id| host(id).edge).collect();
             let pass = Pass {
@@ -130,10 +133,21 @@ mod tests {
                 occupancy: None,
                 caches: vec![],
             };
-            selector.select(pass, false, roams).edges.iter().map(|edge| edge.node.0).collect()
+            selector(wanted)
+                .select(pass, false, roams)
+                .edges
+                .iter()
+                .map(|edge| edge.node.0)
+                .collect()
         };
-        assert_eq!(select(0, Some(Seat(0)), &[3, 2, 1], false), [1]);
-        assert!(matches!(select(0, Some(Seat(0)), &[3, 2, 1], true)[..], [3, _, _]));
-        assert_eq!(select(7, None, &[52, 40, 36, 38], false), [52, 40, 36, 38]);
+        assert_eq!(select(Edges::Local, 0, Some(Seat(0)), &[3, 2, 1], false), [1]);
+        assert!(matches!(
+            select(Edges::Nearest, 0, Some(Seat(0)), &[3, 2, 1], false)[..],
+            [1, _, _]
+        ));
+        for edges in [Edges::Local, Edges::Nearest] {
+            assert!(matches!(select(edges, 0, Some(Seat(0)), &[3, 2, 1], true)[..], [3, _, _]));
+            assert_eq!(select(edges, 7, None, &[52, 40, 36, 38], false), [52, 40, 36, 38]);
+        }
     }
 }

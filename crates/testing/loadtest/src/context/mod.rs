@@ -33,6 +33,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 const HOST_READY_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long after the measured time a match's end is still noted. The sampled matches end within that.
+pub const ENDS_NOTED_FOR: Duration = Duration::from_secs(4);
 
 pub struct ShardContext {
     pub assignment: Assignment,
@@ -139,7 +141,15 @@ impl ShardContext {
     }
 
     pub fn finished(&self, finished: Finished) {
+        self.saw_end(finished.id);
         self.post(Job::Replace(finished));
+    }
+
+    /// Notes that the match must be in the results feed, unless it ended too late for the feed's readers.
+    pub fn saw_end(&self, id: MatchId) {
+        if clock::now() < self.window.end() + ENDS_NOTED_FOR {
+            lock(&self.tally).ended.insert(id);
+        }
     }
 
     pub fn admit(&self, mut bot_spec: BotSpec) {

@@ -117,6 +117,7 @@ fn play(
     let mut shards: Vec<_> = workers.tallies()?.into_iter().zip(0..).map(shard).collect();
     shards[0].tally.servers = servers;
     Ok(RunResults {
+        starved: Default::default(),
         workload: run.workload.clone(),
         history_files: shards.len() as u32 + 1,
         start_t: (window.start() - Time::from_nanos(clock.origin_ns)).as_secs_f64() * 1e3,

@@ -3,9 +3,9 @@
 use super::failover::FaultMetrics;
 use super::results::Machines;
 use super::witnesses::Witnesses;
-use super::{audit, chains, scope};
-use crate::keyed_creates;
+use super::{audit, chains, cost, scope};
 use crate::metrics::Metrics;
+use crate::{feed, keyed_creates};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -24,6 +24,10 @@ pub struct Report {
     pub roaming_share: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub keyed_creates: Option<keyed_creates::Summary>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub feed: Option<feed::Summary>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub monthly_cost: Option<cost::Cost>,
     pub populations: BTreeMap<String, Metrics>,
     pub first_violations: Vec<String>,
     pub bounds: Vec<BoundCheck>,
@@ -115,6 +119,7 @@ impl Report {
             println!("{}", self.roaming());
         }
         self.keyed_creates.iter().for_each(|it| println!("{}", it.sentence()));
+        self.feed.iter().for_each(|it| println!("{}", it.sentence()));
         println!("{}", audit::summary(&self.history_check));
         self.witnesses.iter().flat_map(Witnesses::sentences).for_each(|it| println!("{it}"));
         self.first_violations.iter().for_each(|violation| println!("VIOLATION {violation}"));

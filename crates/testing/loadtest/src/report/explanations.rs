@@ -5,7 +5,7 @@
 
 use super::results::{InjectedFault, RunResults, Shard};
 use crate::placement::machine_of;
-use crate::witness::record::{Span, overlap};
+use crate::witness::record::{STARVED_SHARE, Span, overlap};
 use crate::witness::rule::Testimony;
 use ironfield_protocol::smoothness::STALL_OVER_PERIOD;
 use serde::Serialize;
@@ -15,10 +15,9 @@ use std::collections::BTreeMap;
 const LISTED_MAX: usize = 300;
 /// How long before the witness's own sync the disk can have stopped.
 const SYNC_MARGIN_MS: f64 = 250.0;
-/// A machine is starved in a second if this share of its time is stolen, and full if this share is
-/// stolen or busy. Either delays its threads again and again, though never long enough for a stall.
-const STARVED_SHARE: f64 = 0.2;
-const FULL_SHARE: f64 = 0.9;
+/// A machine is full in a second if this share of its time is stolen or busy. That delays its threads
+/// again and again, though never long enough for a stall.
+pub const FULL_SHARE: f64 = 0.9;
 
 /// The number of late turns with each explanation. A turn counts under the first that fits.
 #[derive(Clone, Debug, Default, Serialize)]

@@ -15,6 +15,7 @@ use crate::tally::{ClientLog, Counts};
 use ironfield_protocol::NodeId;
 use rustc_hash::FxHashSet;
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// How long bystanders are measured after a fault begins, and hit players after it is undone.
@@ -45,6 +46,8 @@ pub struct FaultMetrics {
     /// Those of them that could move to another edge, and their longest wait.
     pub roaming_players_hit: u64,
     pub roaming_gap_max_ms: Option<f64>,
+    /// The matches in which it left some hit players with a turn that others had not got.
+    pub matches_split: u64,
     pub gap_p99_ms: Option<f64>,
     pub gap_max_ms: Option<f64>,
     /// The hit players' command p99, from 2 s after the fault began until it was undone.
@@ -186,6 +189,13 @@ fn longest_late_gap(client: &ClientLog, span: &Range<f64>) -> Option<u32> {
     client.stalls().chain(client.late_turns.iter()).filter(within).map(|(_, gap)| gap).max()
 }
 
+/// Returns the lowest byte of the first turn for which a fault kept a player waiting.
+fn first_awaited(client: &ClientLog, fault: &InjectedFault, results: &RunResults) -> Option<u8> {
+    let margin = results.period_ms(client.key) + fault.err_ms(results.clock.err_ms);
+    let begins_near = |it: &&(u32, u8)| (f64::from(it.0) - fault.from_ms).abs() <= margin;
+    client.awaited.iter().find(begins_near).map(|it| it.1)
+}
+
 pub fn judge(
     results: &RunResults,
     groups: &Groups,
@@ -235,7 +245,7 @@ fn judge_one(index: usize, evidence: &Evidence) -> FaultMetrics {
     let mut bystanders = CommandSeconds::new(bystanders_seconds(impact, results));
     let mut hit = CommandSeconds::new(seconds_after_failover(injected, results));
     let period = |client: &ClientLog| (results.period_ms(client.key) * 10.0).ceil() as u32;
-    let mut metrics = FaultMetrics::default();
+    let (mut metrics, mut awaited) = (FaultMetrics::default(), BTreeSet::new());
     let judged = judged.into_iter().map(|it| (clients[it].log, &hits[it]));
     for (client, hits) in judged.filter(|(client, _)| client.honest) {
         let mut welcomes = client.edges.iter().skip(1);
@@ -248,6 +258,7 @@ fn judge_one(index: usize, evidence: &Evidence) -> FaultMetrics {
         if f64::from(client.from_ms) <= injected.from_ms && hits.contains(&index) {
             let gap = longest_gap(client, span).unwrap_or(0);
             gaps.record(gap);
+            awaited.extend(first_awaited(client, injected, results).map(|turn| (client.key, turn)));
             hit.add(&client.commands, period(client));
             if client.roams {
                 metrics.roaming_players_hit += 1;
@@ -278,6 +289,10 @@ fn judge_one(index: usize, evidence: &Evidence) -> FaultMetrics {
         witnessed,
         majority: impact.majority,
         players_hit: gaps.count(),
+        matches_split: Vec::from_iter(awaited)
+            .chunk_by(|a, b| a.0 == b.0)
+            .filter(|it| it.len() > 1)
+            .count() as u64,
         gap_p99_ms: gaps.quantile(0.99).zip(metrics.gap_max_ms).map(|(p99, max)| p99.min(max)),
         hit_command_p99_ms: hit.p99_ms(),
         players_late: if alone && impact.majority && injected.machines == 1 {

@@ -80,6 +80,14 @@ pub fn record(results: &RunResults, groups: &Groups, folder: &Path) -> std::io::
     }
     let (history, writer) = History::create(&folder.join("faults.jsonl"), &results.clock, files)?;
     noted.into_iter().for_each(|fault| write(&history, fault));
+    for (shard, seconds) in &results.starved {
+        let seconds = Vec::from_iter(seconds.iter().map(|&it| f64::from(it)));
+        for run in seconds.chunk_by(|a, b| a + 1.0 == *b) {
+            let t = results.start_t + run[0] * 1e3;
+            let (until, only) = (t + run.len() as f64 * 1e3, format!("shard-{shard}"));
+            history.write(&Line::Starved { t, until, machines: 1, majority: true, only });
+        }
+    }
     for (from_ms, until_ms, down) in certainly_down(results) {
         let lost = |group| groups.at(group, from_ms).is_some_and(|it| lacks_majority(it, &down));
         for (key, _) in rooms.iter().filter(|(_, group)| lost(*group)) {

@@ -3,6 +3,7 @@
 
 mod audit;
 mod chains;
+mod cost;
 mod document;
 mod explanations;
 mod failover;
@@ -13,6 +14,8 @@ mod reach;
 pub mod results;
 pub mod returned;
 mod scope;
+mod slow_commands;
+pub mod starved;
 #[cfg(test)]
 mod tests;
 mod witnesses;
@@ -21,10 +24,10 @@ pub use results::{InjectedFault, Machines, RunResults, Shard, Source};
 pub use witnesses::Witnesses;
 
 use crate::cluster::disk;
-use crate::keyed_creates;
 use crate::metrics::{Metrics, spread};
 use crate::tally::Violations;
 use crate::workload::{Bound, Workload};
+use crate::{feed, keyed_creates};
 use anyhow::{Context, Result};
 use document::{BoundCheck, MachineReport, Report};
 use failover::FaultMetrics;
@@ -57,6 +60,8 @@ pub fn publish(results: &RunResults, witnesses: Option<Witnesses>, out: &Path) -
     let (history_check, mut violations) = audit::run(&out.join("history"));
     violations.add(&results.violations);
     let keyed_creates = judge_keyed_creates(results, &mut violations);
+    let tallies = results.shards.iter().map(|shard| &shard.tally);
+    let feed = feed::check(tallies, &mut violations);
 
     let scope = |population| Scope::new(results, &groups, population, &late);
     let whole = scope(None);
@@ -72,6 +77,8 @@ pub fn publish(results: &RunResults, witnesses: Option<Witnesses>, out: &Path) -
         roaming_share: roaming_players as f64 / metrics.players.max(1) as f64,
         ok: violations.count == 0 && bounds.iter().all(|bound| bound.held),
         keyed_creates,
+        feed,
+        monthly_cost: cost::of(results),
         populations,
         first_violations: violations.first,
         faults: listed(&whole.faults),

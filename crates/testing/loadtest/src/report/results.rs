@@ -9,6 +9,7 @@ use crate::witness::record::Span;
 use crate::workload::Workload;
 use ironfield_protocol::NodeId;
 use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// How long after a machine fails or returns P8 (failover in 2 s) allows a match to be disturbed.
 pub const FAILOVER_MS: f64 = 2000.0;
@@ -29,6 +30,8 @@ pub struct RunResults {
     pub history_files: u32,
     /// A summary of the machines, or `None` if the run was on one machine.
     pub machines: Option<Machines>,
+    /// For each shard, the seconds in which its bots' times are set aside, because their own machine was starved.
+    pub starved: BTreeMap<u32, BTreeSet<u32>>,
 }
 
 pub struct Shard {

@@ -50,13 +50,13 @@ pub fn count_from(results: &mut RunResults, position: usize, back_ms: f64) {
     (shard.tally, shard.is_lost) = (tally, false);
 }
 
-/// Keeps the violations, and the seconds from `from_ms` on. The commands' latencies are rebuilt from
+/// Keeps the violations, the planted divergences, and the seconds from `from_ms` on. The commands' latencies are rebuilt from
 /// those seconds, which round short ones up.
 fn restart_counts(counts: &mut Counts, from_ms: RunMs) {
-    let Counts { violations, mut seconds, .. } = std::mem::take(counts);
+    let Counts { violations, divergences, mut seconds, .. } = std::mem::take(counts);
     seconds.iter_mut().take(from_ms as usize / 1000).for_each(|it| *it = Second::default());
     seconds.iter().for_each(|second| counts.commands.add(&second.commands));
-    (counts.violations, counts.seconds) = (violations, seconds);
+    (counts.violations, counts.divergences, counts.seconds) = (violations, divergences, seconds);
 }
 
 /// A stall that was still going on at `from_ms` keeps the part that came after.

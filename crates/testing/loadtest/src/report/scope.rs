@@ -2,7 +2,7 @@
 
 use super::failover::{self, FaultMetrics};
 use super::groups::Groups;
-use super::results::{RunResults, Shard};
+use super::results::{Placed, RunResults, Shard};
 use crate::clock::RunMs;
 use crate::histogram::Histogram;
 use crate::metrics::Metrics;
@@ -116,7 +116,11 @@ impl<'a> Scope<'a> {
             matches_refused: counts.matches_refused,
             players: most_at_once(spans(true)),
             spectators: most_at_once(spans(false)),
-            command_p50_ms: counts.commands.quantile_ms(0.5),
+            // Once seconds are set aside, only the high quantiles are known.
+            command_p50_ms: counts
+                .commands
+                .quantile_ms(0.5)
+                .filter(|_| self.results.starved.is_empty()),
             command_p99_ms: counts.commands.quantile_ms(0.99),
             command_p999_ms: counts.commands.quantile_ms(0.999),
             aimed_command_p99_ms: counts.aimed_commands.quantile_ms(0.99),
@@ -220,6 +224,7 @@ pub fn of_machine(results: &RunResults, shard: &Shard) -> BTreeMap<&'static str,
         ("command_p99_ms", counts.commands.quantile_ms(0.99)),
         ("gap_max_ms", gaps.max().map(f64::from)),
         ("smooth_share", smooth_share(tally.clients.iter())),
+        ("away_share", away_share(shard).map(round)),
         ("bot_cores", Some(cores(tally.bot_cpu_s))),
         ("bot_lag_max_ms", tally.lag.playing.quantile_ms(1.0)),
         ("server_cores", tally.servers.cpu_s.map(cores)),
@@ -228,6 +233,20 @@ pub fn of_machine(results: &RunResults, shard: &Shard) -> BTreeMap<&'static str,
         ("fsync_p99_ms", tally.servers.fsync_p99_ms.map(round)),
     ];
     metrics.into_iter().filter_map(|(key, value)| Some((key, value?))).collect()
+}
+
+/// Of the time of the players that began at their own machine's edge, returns the share that they spent at others.
+fn away_share(shard: &Shard) -> Option<f64> {
+    let (mut seconds, mut away) = (0, 0);
+    for Placed { beside, log } in
+        shard.clients().filter(|it| it.log.seat.is_some() && !it.log.roams)
+    {
+        for at_ms in (log.from_ms..log.until_ms).step_by(1000) {
+            seconds += 1;
+            away += u32::from(log.edge_at(at_ms) != Some(beside));
+        }
+    }
+    (seconds > 0).then(|| f64::from(away) / f64::from(seconds))
 }
 
 fn round(value: f64) -> f64 {

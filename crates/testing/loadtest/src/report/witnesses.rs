@@ -2,8 +2,8 @@
 
 use super::explanations::{self, Explanations};
 use super::groups::Groups;
-use super::reach;
 use super::results::{InjectedFault, Placed, RunResults, Source};
+use super::{reach, slow_commands};
 use crate::metrics::spread;
 use crate::placement::machine_of;
 use crate::witness::record::{Record, Span, overlap};
@@ -23,6 +23,10 @@ pub struct Witnesses {
     /// How many injected faults have their times from the witnesses, and not from the injector.
     pub injected_faults_timed: usize,
     pub late_turns: Explanations,
+    /// All commands and the slow ones, by what was the matter when they were sent.
+    pub commands: Vec<slow_commands::Class>,
+    /// The share of the machines' measured seconds in which the rule sets their bots' times aside.
+    pub starved_share: f64,
     /// The largest offset between the clocks of two machines of one cell.
     pub clock_offset_max_ms: Option<f64>,
     pub tallies_missing: Vec<u32>,
@@ -44,6 +48,7 @@ pub struct Shares {
     pub stolen: f64,
     /// The stolen share of its worst second.
     pub stolen_max: f64,
+    pub starved_seconds: usize,
     pub seconds: usize,
 }
 
@@ -68,6 +73,9 @@ impl Witnesses {
             player_time_share: player_time_share(results, testimony, witnessed),
             injected_faults_timed: sources.filter(|it| *it != Source::Injector).count(),
             late_turns: explanations::find(results, testimony, witnessed),
+            commands: slow_commands::classify(results, testimony),
+            starved_share: each.values().map(|it| it.starved_seconds as f64).sum::<f64>()
+                / (duration_s * f64::from(layout.shards)),
             clock_offset_max_ms: records
                 .values()
                 .filter_map(|it| it.offset_max_ms)
@@ -98,6 +106,11 @@ impl Witnesses {
                 self.faults_measured,
                 self.player_time_share * 100.0,
                 if self.rule_applied { "judges them as faults" } else { "ignores them" },
+            ),
+            format!(
+                "Machines were starved in {:.1}% of their seconds, and this report {} their own bots' times in those.",
+                self.starved_share * 100.0,
+                if self.rule_applied { "sets aside" } else { "counts" },
             ),
             format!(
                 "{} injected faults are timed by the witnesses, and the rest by the injector.",
@@ -133,7 +146,14 @@ impl Shares {
         let (busy, stolen): (Vec<_>, Vec<_>) = within.map(|(_, it)| (it[0], it[1])).unzip();
         let mean = |all: &[f64]| (all.iter().sum::<f64>() / all.len() as f64 * 1e3).round() / 1e3;
         let stolen_max = stolen.iter().copied().reduce(f64::max)?;
-        Some(Shares { busy: mean(&busy), stolen: mean(&stolen), stolen_max, seconds: busy.len() })
+        let starved_seconds = record.starved_seconds().range(..(measured.end / 1e3) as u32).count();
+        Some(Shares {
+            busy: mean(&busy),
+            stolen: mean(&stolen),
+            stolen_max,
+            starved_seconds,
+            seconds: busy.len(),
+        })
     }
 }
 

@@ -1,7 +1,12 @@
 //! What one machine's witness saw, read back from its file and put on the run's clock.
 
 use super::entry::Entry;
+use std::collections::BTreeSet;
 use std::ops::Range;
+
+/// The rule: a machine is starved in a second of which this share is stolen, and for this long afterwards.
+pub const STARVED_SHARE: f64 = 0.2;
+const RECOVERY_MS: f64 = 1000.0;
 
 /// Milliseconds into the measured time. They are negative before it.
 pub type Span = Range<f64>;
@@ -21,6 +26,13 @@ pub struct Record {
 }
 
 impl Record {
+    /// Returns the seconds of the measured time in which the rule calls this machine starved.
+    pub fn starved_seconds(&self) -> BTreeSet<u32> {
+        let stolen = self.seconds.iter().filter(|(_, [_, stolen])| *stolen >= STARVED_SHARE);
+        let spans = stolen.map(|&(end, _)| end - 1000.0..end + RECOVERY_MS);
+        spans.flat_map(|it| (it.start / 1e3) as u32..(it.end / 1e3).ceil() as u32).collect()
+    }
+
     /// Returns the machine and its record, or `None` if no witness ever began to write this text.
     pub fn parse(text: &str, start_unix_s: f64) -> Option<(u32, Record)> {
         let (mut record, mut whose, mut origin_ms) = (Record::default(), None, 0.0);

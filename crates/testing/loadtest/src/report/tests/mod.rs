@@ -36,6 +36,7 @@ fn results(clients: Vec<ClientLog>, injected_faults: Vec<InjectedFault>) -> RunR
         start_t: 0.0,
         history_files: 1,
         machines: None,
+        starved: BTreeMap::new(),
     }
 }
 
@@ -54,6 +55,7 @@ fn player(group: u8, edge: u32, stalls: &[(u32, u32)]) -> ClientLog {
         edges: vec![(0, NodeId(edge))],
         disruptions: vec![Disruption { stalls: stalls.to_vec(), commands }],
         late_turns: Default::default(),
+        awaited: Vec::new(),
         commands: Default::default(),
         fingerprints: Vec::new(),
     }
@@ -284,4 +286,22 @@ fn a_second_match_for_a_key_is_a_violation_even_if_a_failed_machine_asked() {
         let summary = judge_keyed_creates(&results, &mut violations).unwrap();
         assert_eq!([summary.made, summary.failed, violations.count], expected);
     }
+}
+
+#[test]
+fn a_match_is_split_if_a_fault_left_its_players_waiting_for_different_turns() {
+    let waiting = |group, awaited: &[(u32, u8)]| ClientLog {
+        awaited: awaited.to_vec(),
+        ..player(group, 1, &[])
+    };
+    let clients = vec![
+        waiting(1, &[(9950, 7)]),
+        waiting(1, &[(10_050, 8)]),
+        waiting(2, &[(5000, 1), (9950, 7)]),
+        waiting(2, &[(9960, 7), (10_090, 8)]),
+    ];
+    let results = results(clients, vec![kill(1, 10_000.0, 15_000.0)]);
+    let groups = Groups::new(&results);
+    let scope = Scope::new(&results, &groups, None, &[Violations::default()]);
+    assert_eq!(scope.faults[0].matches_split, 1);
 }

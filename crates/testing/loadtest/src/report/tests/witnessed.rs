@@ -155,3 +155,35 @@ fn each_late_turn_is_counted_under_its_explanation() {
     assert_eq!((seen.each[&0].busy, seen.each[&0].stolen), (0.7, 0.1));
     assert_eq!((seen.clock_offset_max_ms, seen.tallies_missing), (Some(2.5), vec![1, 2, 3, 4]));
 }
+
+#[test]
+fn only_the_times_of_a_starved_machines_own_bots_are_set_aside_and_only_while_it_is_starved() {
+    use crate::report::slow_commands::{Cause, classify};
+    let run = |lines, at_ms: u32| {
+        let mut client = player(1, 1, &[(at_ms, 400)]);
+        client.commands.record(at_ms, 4000, 1000);
+        let mut results = results(vec![client], vec![]);
+        let counts = &mut results.shards[0].tally.populations[0];
+        counts.commands.record(4000);
+        counts.second(at_ms).joins_failed = 1;
+        let testimony = testimony(lines);
+        let slow = classify(&results, &testimony).into_iter().find(|it| it.slow == 1);
+        starved::set_aside(&mut results, &testimony);
+        let metrics = metrics(&results);
+        assert_eq!(metrics.joins_failed, 1);
+        (metrics.command_p99_ms.unwrap(), metrics.smooth_share.unwrap(), slow.unwrap().cause)
+    };
+    let (starved, nearly) = ("cpu 21000 50 20", "cpu 21000 50 19");
+    for at_ms in [20_000, 21_900] {
+        assert_eq!(run([starved, "", "", "", ""], at_ms), (100.0, 1.0, Cause::OwnMachineStarved));
+    }
+    for at_ms in [19_000, 22_000] {
+        assert_eq!(run([starved, "", "", "", ""], at_ms), (400.0, 0.5, Cause::None));
+    }
+    assert_eq!(run([nearly, "", "", "", ""], 20_000), (400.0, 0.5, Cause::None));
+    assert_eq!(run(["", starved, "", "", ""], 20_000), (400.0, 0.5, Cause::AnotherStarved));
+    assert_eq!(
+        run(["cpu 21000 99 0", "", "", "", ""], 20_000),
+        (400.0, 0.5, Cause::OwnMachineFull)
+    );
+}
