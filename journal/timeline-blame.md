@@ -66,3 +66,16 @@ Elsewhere it counts, and the default mode's fixed seeds must have under one wron
 The successor served the waiting turns, and the former leader dated the stall's end by when its own disk came back. It now ends the stall no later than the start of the handover, which can make it a few milliseconds too short.
 
 Seed 88200821 showed a second way: a deaf leader was deposed, heard its old acknowledgements late, and began a handover, which confirmed its stall. A timeline now ends every stall at the start of a leader that had its turn.
+
+## No verdict against a player
+
+Three rounds of rules each left about one seed in a thousand with a player wrongly blamed, and each time the cause was new. The rules all had one form: no fault was recorded, so the player had one.
+That cannot be made sound, since an edge does not know which packets its machine dropped. So the verdict is gone, with `blame`, `game_hung`, the cause `player`, and the seven rules that guarded them.
+
+A finding now says what was measured, and `server_fault` says whether a recorded fault explains it. What is lost is a label: 56% of the findings about a seat had a named side, and those that named the player now have none.
+Their evidence is still there, as loss, round trip, lag and lost connections. A lossy line gets `line_stall` more often than before, because that kind no longer accuses anybody.
+
+The one wrong verdict against the servers had a plain cause. An edge and a leader each kept only the last turn with trouble, and counted it against any stall that was reported afterwards.
+Both now keep the first turn of that spell too, and count it only if it began before the stall ended.
+
+The simulator's check of blame now fails every run, and not only sweeps.

@@ -83,7 +83,7 @@ test("a complaint leads from a player's id to its cause, among 5,000 archived ma
   for (const socket of sockets) socket.terminate();
   await sleep(2000);
   line.isDown = false;
-  await until("the outage has been felt", async () => (await causes(1))?.includes("player"));
+  await until("the outage has been felt", async () => (await causes(1))?.includes("unknown"));
   await api.json(`/v1/matches/${status.id}/end`, {});
   await archiveOthers(api, OTHER_MATCHES / 2);
 
@@ -93,10 +93,10 @@ test("a complaint leads from a player's id to its cause, among 5,000 archived ma
   const finding = (cause: string, words: RegExp) =>
     page.locator(".findings li", { hasText: cause }).getByText(words).waitFor();
   await finding("Servers", /The whole match froze for [\d.]+ s/);
-  await finding("Player's line", /Wren-07 \(seat 1\) lost their connection for [\d.]+ s/);
+  await finding("No fault recorded", /Wren-07 \(seat 1\) lost their connection for [\d.]+ s/);
   await page.locator("summary", { hasText: "Wren-07" }).click();
   await page
-    .getByRole("cell", { name: /Waited .* line or device/ })
+    .getByRole("cell", { name: /Waited .* no server fault recorded/ })
     .first()
     .waitFor();
   await checkAtEachWidth(page, "timeline");

@@ -235,12 +235,12 @@ test("a timeline names hosts that were down, and a connection that broke on a ba
   await withTimeline(page, ({ findings, leaders }) => {
     leaders.push({ node: 1, from_unix_ms: 16_000, failover: true });
     findings.push(
-      { ...NO_DETAILS, ...during(10, 15), kind: "outage", blame: "servers" },
+      { ...NO_DETAILS, ...during(10, 15), kind: "outage", server_fault: true },
       {
         ...NO_DETAILS,
         ...during(30, 32),
         kind: "connection_lost",
-        blame: "line",
+        server_fault: false,
         seat: 0,
         loss_percent: 3,
       },
@@ -250,7 +250,7 @@ test("a timeline names hosts that were down, and a connection that broke on a ba
   const words = await card(page, "Timeline").innerText();
   for (const part of [
     /two of its three hosts were down/,
-    /lost their connection.* lost 3%/,
+    /lost their connection.* 3% of the packets/,
     /0 changes of leader/,
   ]) {
     assert.match(words, part);
@@ -262,7 +262,7 @@ test("a timeline says so when the cause of a stall is unknown", async (t) => {
   const unknown = {
     from_unix_ms: 30_000,
     until_unix_ms: 32_000,
-    blame: "unknown",
+    server_fault: false,
     seat: 0,
   } as const;
   await withTimeline(page, ({ findings }) => {
@@ -271,10 +271,10 @@ test("a timeline says so when the cause of a stall is unknown", async (t) => {
     }
   });
   await open();
-  const findings = page.locator(".findings li", { hasText: "Cause unknown" });
+  const findings = page.locator(".findings li", { hasText: "No fault recorded" });
   await findings.nth(3).waitFor();
   for (const words of await findings.allInnerTexts()) {
-    assert.match(words, /The servers cannot tell on whose side the cause was/);
+    assert.match(words, /recorded no fault that explains it|would explain it/);
     assert.doesNotMatch(words, /no fault of their own|server failed|game hung/);
   }
 });

@@ -25,7 +25,9 @@ pub struct TimelineReport {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Finding {
     pub kind: FindingKind,
-    pub blame: Blame,
+    /// Whether the servers recorded a fault of their own that explains it. If not, the cause is usually the player's line or
+    /// device, but the servers cannot prove that.
+    pub server_fault: bool,
     /// Null if it is about the whole match.
     pub seat: Option<Seat>,
     /// The id of the player who had the seat at the time, if it is known.
@@ -47,7 +49,7 @@ pub struct Finding {
     pub dropped_unix_ms: Option<u64>,
     /// Whether the match paused to wait for the player.
     pub paused: bool,
-    /// The share of its packets that the player's line lost, if that was 1% or more.
+    /// The share of the packets that were lost between the edge and the player, if that was 1% or more.
     #[schemars(range(min = 0))]
     pub loss_percent: Option<f64>,
     /// The player's round trip, if it was unusually long.
@@ -79,15 +81,13 @@ pub enum FindingKind {
     EdgeStall,
     /// The player had no connection.
     ConnectionLost,
-    /// The player waited for turns, and its line was losing or delaying packets.
+    /// The player waited for turns, while packets between it and its edge were lost or delayed.
     LineStall,
     /// The player waited for under a second, and nothing that was measured then shows why.
     ShortStall,
-    /// The player waited for longer, and the servers cannot tell on whose side the cause was.
+    /// The player waited for longer, and nothing that was measured then shows why.
     LongStall,
-    /// The player waited for a second or more, though the servers and its line were sound.
-    GameHung,
-    /// The player's game got turns faster than it played them.
+    /// The player's game said that it had more turns than it had played.
     GameBehind,
     /// The player's connection was open, but its hashes stopped coming.
     Silent,
@@ -95,25 +95,6 @@ pub enum FindingKind {
     LongPath,
     /// The player was expected, and was never in play. If it did connect, `from_unix_ms` says when.
     NeverCame,
-}
-
-/// Where the trouble of a [`Finding`] arose.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
-)]
-#[serde(rename_all = "snake_case")]
-pub enum Blame {
-    /// In the match's hosts or the player's edge.
-    #[default]
-    Servers,
-    /// On the path between the edge and the player.
-    Line,
-    /// In the player's game or device.
-    Device,
-    /// On the player's side. The servers cannot tell whether it was the line or the device.
-    Player,
-    /// The servers have no evidence that points to one side alone.
-    Unknown,
 }
 
 /// A wait of the whole match for this turn.
@@ -194,9 +175,7 @@ pub enum Cause {
     Room,
     /// The player's edge was late or failed.
     Edge,
-    /// The player's line or device. The servers watched it begin, and were sound.
-    Player,
-    /// The servers have no evidence that points to one side alone.
+    /// The servers recorded no fault of their own that explains it.
     Unknown,
 }
 

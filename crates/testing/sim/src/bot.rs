@@ -10,7 +10,7 @@ use crate::datagram::{Datagram, Port, Transport};
 use crate::event_queue::{Event, ms};
 use crate::machine::machine_of;
 use crate::net::{Owner, Packet, Socket};
-use crate::oracle::{ClientChecker, Culprit, Oracle};
+use crate::oracle::{ClientChecker, Oracle};
 use crate::quitters::Move;
 use crate::sim::World;
 use crate::snapshot_attacks::{Repacker, TARDY_BY};
@@ -136,12 +136,6 @@ impl Bot {
         let mut checker = world.oracle.checker(room, pass.seat, generation, behaviour);
         checker.is_viewer = is_viewer;
         let older_place = if world.scenario.predicts { 3 } else { world.scenario.seed % 4 };
-        if let (Behaviour::Silent | Behaviour::Slow | Behaviour::Tardy, Some(seat)) =
-            (behaviour, pass.seat)
-        {
-            let from = Time::ZERO + plan.misbehaves_from;
-            world.oracle.troubles.add(Culprit::Player(room, seat), from, Duration::MAX);
-        }
         Bot {
             index,
             behaviour,
@@ -190,7 +184,6 @@ impl Bot {
                 self.sockets.drain(..).for_each(|(_, it)| world.net.close(it, &mut world.events));
                 self.udp.abandon(world);
                 self.has_vanished = true;
-                self.own_up(Duration::MAX, world);
             }
             Move::Return => {
                 self.has_vanished = false;
@@ -284,14 +277,6 @@ impl Bot {
         if due < self.wake_at {
             self.wake_at = due.max(now + ms(1));
             world.events.at(self.wake_at, Event::Bot(self.index));
-        }
-    }
-
-    /// Tells the oracle that the bot is causing trouble for itself, from now on and for this long.
-    fn own_up(&self, lasts: Duration, world: &mut World) {
-        if let Some(seat) = self.seat() {
-            let culprit = Culprit::Player(self.checker.room, seat);
-            world.oracle.troubles.add(culprit, world.events.now, lasts);
         }
     }
 
@@ -443,9 +428,6 @@ impl Bot {
             Behaviour::Restarting => self.restart(world),
             Behaviour::Leaving => self.session.leave(now),
             _ => self.next_misbehaviour = Time::NEVER,
-        }
-        if self.next_misbehaviour != Time::NEVER {
-            self.own_up(Duration::ZERO, world);
         }
     }
 

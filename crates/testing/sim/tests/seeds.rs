@@ -55,8 +55,6 @@ fn the_fixed_seeds_keep_every_promise() {
     for what in MUST_REACH {
         assert!(total.get(what) > 0, "no seed reached \"{what}\":\n{total}");
     }
-    let wrong = total.get("verdicts that blame the wrong side");
-    assert!(200 * wrong < total.get("stalls with the right cause"), "{total}");
 }
 
 #[test]

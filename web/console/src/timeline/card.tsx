@@ -10,7 +10,7 @@ import { Stale } from "../parts/stale.js";
 import { isOver, type MatchStatus } from "../wire.js";
 import { lengthMs, type Connection, type Period, type SeatTimeline } from "./wire.js";
 import type { Finding, SeatStall, Span, Stall, Timeline } from "./wire.js";
-import { BLAME_TONES, BLAMES, inWords, TRANSPORTS } from "./words.js";
+import { inWords, TRANSPORTS } from "./words.js";
 
 /** A line is sampled this often. */
 const SAMPLE_MS = 5000;
@@ -25,8 +25,7 @@ const FULL_LOSS_PERCENT = 20;
 const CAUSES = {
   room: "the whole match",
   edge: "the edge",
-  player: "line or device",
-  unknown: "cause unknown",
+  unknown: "no server fault recorded",
 };
 
 /** What is said when there are no findings. */
@@ -183,7 +182,9 @@ function Findings({ findings, verdict }: { findings: Finding[]; verdict: Verdict
       )}
       {findings.slice(0, listed).map((it) => (
         <li>
-          <Badge tone={BLAME_TONES[it.blame]}>{BLAMES[it.blame]}</Badge>
+          <Badge tone={it.server_fault ? "bad" : "warn"}>
+            {it.server_fault ? "Servers" : "No fault recorded"}
+          </Badge>
           <p>{inWords(it)}</p>
         </li>
       ))}

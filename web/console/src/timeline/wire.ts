@@ -15,8 +15,6 @@ export interface Timeline {
   seats: SeatTimeline[];
 }
 
-export type Blame = "servers" | "line" | "device" | "player" | "unknown";
-
 export interface Finding {
   kind:
     | "standing_still"
@@ -30,12 +28,11 @@ export interface Finding {
     | "line_stall"
     | "short_stall"
     | "long_stall"
-    | "game_hung"
     | "game_behind"
     | "silent"
     | "long_path"
     | "never_came";
-  blame: Blame;
+  server_fault: boolean;
   seat: number | null;
   player: string | null;
   from_unix_ms: number | null;
@@ -57,7 +54,7 @@ export interface Stall extends Period {
 
 export interface SeatStall extends Stall {
   player: string | null;
-  cause: "room" | "edge" | "player" | "unknown";
+  cause: "room" | "edge" | "unknown";
   disconnected: boolean;
 }
 

@@ -1,34 +1,17 @@
 // Puts a timeline's findings into words. The server has worked out each one's cause and player.
 
 import { duration, plural, timeOfDay } from "../format.js";
-import type { Blame, Finding } from "./wire.js";
+import type { Finding } from "./wire.js";
 
 export const TRANSPORTS = { udp: "UDP", tls: "TLS", websocket: "WebSocket", tcp: "TCP" };
-
-export const BLAMES: Record<Blame, string> = {
-  servers: "Servers",
-  line: "Player's line",
-  device: "Player's device",
-  player: "Player's side",
-  unknown: "Cause unknown",
-};
-
-export const BLAME_TONES = {
-  servers: "bad",
-  line: "warn",
-  device: "warn",
-  player: "warn",
-  unknown: "idle",
-} as const satisfies Record<Blame, string>;
 
 /** After a quicker failover the next turn is on time, and only connections were lost. */
 const FREEZE_MS_MIN = 250;
 
 /** What the servers can say of their own part. */
-function ourPart({ blame }: Finding): string {
-  if (blame === "servers") return "A server failed at that moment.";
-  if (blame === "unknown") return "The servers cannot tell on whose side the cause was.";
-  return "The servers saw no fault of their own.";
+function ourPart({ server_fault: isOurs }: Finding): string {
+  if (isOurs) return "A server failed at that moment.";
+  return "The servers recorded no fault that explains it.";
 }
 
 /** Such as "for 2.0 s at 18:40:02, and at least 3 more times". */
@@ -39,7 +22,7 @@ function extent({ from_unix_ms: from, until_unix_ms: until, times }: Finding): s
 }
 
 function signs({ loss_percent: loss, round_trip_ms: roundTripMs }: Finding): string {
-  if (loss !== null) return ` Their line lost ${Math.round(loss)}% of its packets.`;
+  if (loss !== null) return ` ${Math.round(loss)}% of the packets to them were lost.`;
   return roundTripMs === null ? "" : ` Their round trip rose to ${roundTripMs} ms.`;
 }
 
@@ -83,12 +66,10 @@ export function inWords(it: Finding): string {
       return `${waited} ${ourPart(it)} A lost packet or a slow frame would explain it.`;
     case "long_stall":
       return `${waited} ${ourPart(it)}${signs(it)}`;
-    case "game_hung":
-      return `${waited} ${ourPart(it)} The line shows none either, so the game probably hung.`;
     case "game_behind":
-      return `The game of ${who} fell ${duration(it.lag_ms!)} behind ${extent({ ...it, until_unix_ms: null })}. ${it.blame === "unknown" ? ourPart(it) : "It got turns faster than it played them."}`;
+      return `The game of ${who} fell ${duration(it.lag_ms!)} behind ${extent({ ...it, until_unix_ms: null })}. It had got more turns than it had played.`;
     case "silent":
-      return `${who} sent no hashes ${extent(it)}, though their connection was open. ${it.blame === "unknown" ? ourPart(it) : "Their game hung, or their line was dead."}`;
+      return `${who} sent no hashes ${extent(it)}, though their connection was open. A hung game or a dead line would explain it.`;
     case "long_path":
       return `${who} had a round trip of ${it.round_trip_ms} ms, which delayed each of their commands.`;
     case "never_came":

@@ -109,7 +109,7 @@ impl Edge {
         }
         player.line.stalls += 1;
         let (key, seat) = (*key, player.seat);
-        let left_late = self.feeds[key].was_late_around(stall.turn)
+        let left_late = self.feeds[key].was_late_in(stall)
             || self.lines.is_short_of_packets
             || self.advice.is_short_of_time(now);
         let kept = &mut player.line.last_stalls;

@@ -129,7 +129,7 @@ pub struct Feed {
     pub held_since: Option<Time>,
     /// When its next turn should be written to its players, and the last turn that was written much later than that.
     fan_out_due: Time,
-    late_turn: Option<TurnNumber>,
+    late_turns: ironfield_protocol::smoothness::Spell,
     /// The seats whose notices hold pings, which have left their players settled.
     pub seats_with_pings: SeatSet,
     /// When the leader may next be told of a slow reader.
@@ -181,7 +181,7 @@ impl Feed {
             lateness: Duration::ZERO,
             held_since: None,
             fan_out_due: Time::NEVER,
-            late_turn: None,
+            late_turns: Default::default(),
             seats_with_pings: SeatSet::EMPTY,
             next_slow_reader: Time::ZERO,
             seats: PerSeat::default(),

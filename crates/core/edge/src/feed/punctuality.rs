@@ -3,23 +3,19 @@
 use crate::feed::{Feed, FeedKey};
 use crate::{Edge, LATE_BY_MS};
 use ironfield_protocol::client::Stall;
-use ironfield_protocol::smoothness::{STALL_OVER_PERIOD, is_stall};
+use ironfield_protocol::smoothness::{STALL_OVER_PERIOD, is_stall, last_turn_of};
 use ironfield_protocol::{Time, TurnNumber};
 use std::time::Duration;
-
-/// A client's report of a stall may wait about this long for a packet to share.
-const REPORTED_WITHIN: Duration = Duration::from_secs(3);
 
 impl Feed {
     /// Notes that a turn which has yet to come will leave late, and returns whether that is news.
     pub fn note_overdue(&mut self, turn: TurnNumber) -> bool {
-        self.late_turn.replace(turn) != Some(turn)
+        self.late_turns.note(turn)
     }
 
-    /// Whether this turn left late enough to have a part in a stall, as far as the feed remembers.
-    pub fn was_late_around(&self, turn: TurnNumber) -> bool {
-        let since = self.late_turn.and_then(|late| (late + 1).checked_sub(turn));
-        since.is_some_and(|turns| self.period() * turns <= REPORTED_WITHIN)
+    /// Whether a turn left late enough to have a part in this stall, as far as the feed remembers.
+    pub fn was_late_in(&self, stall: Stall) -> bool {
+        self.late_turns.touches(stall.turn.saturating_sub(1), last_turn_of(stall, self.period()))
     }
 }
 
@@ -43,7 +39,7 @@ impl Edge {
             *count += if lateness > Duration::from_millis(bound_ms) { players } else { 0 };
         }
         if lateness > STALL_OVER_PERIOD / 2 {
-            feed.late_turn = Some(turn);
+            feed.late_turns.note(turn);
         }
         let wait = lateness + feed.period();
         if is_stall(wait, feed.period(), false) {

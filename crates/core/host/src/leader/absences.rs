@@ -55,7 +55,6 @@ impl Leading<'_> {
         }
         let absentees = &mut led.subscribers.absentees;
         absentees.unseen.remove(seat);
-        absentees.without_world.remove(&seat);
         if let Some(old) = replaced.filter(|&old| old != conn) {
             absentees.replaced.insert(seat, (old, now_ms));
         }
@@ -85,17 +84,6 @@ impl Leading<'_> {
         if noted.is_some() || is_felt && hosted.room.whereabouts().expected.contains(seat) {
             let comeback = if lacks_world { Comeback::WithoutWorld } else { Comeback::Resumed };
             let absence = Absence { until_ms: Some(now_ms), comeback, ..absence };
-            absentees.without_world.extend(lacks_world.then_some((seat, absence)));
-            self.note_absence(hosted, seat, absence, false);
-        }
-    }
-
-    /// Takes a login which shows that the seat's client is not the one that it had before.
-    pub(super) fn on_new_game(&mut self, slot: Slot, seat: Seat) {
-        if let (Some(hosted), Some(led)) = (self.state.get(slot), self.leader.led(slot))
-            && let Some(absence) = led.subscribers.absentees.without_world.remove(&seat)
-        {
-            let absence = Absence { comeback: Comeback::NewGame, ..absence };
             self.note_absence(hosted, seat, absence, false);
         }
     }

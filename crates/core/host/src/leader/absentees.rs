@@ -16,8 +16,6 @@ pub(super) struct Absentees {
     pub missing_at_takeover: SeatSet,
     /// The connection that each seat's newest one replaced, and when. Its edge has yet to say whether it was dead.
     pub replaced: BTreeMap<Seat, (u64, u64)>,
-    /// The absence that each seat's connection ended, if its client came without a world and has yet to log in.
-    pub without_world: BTreeMap<Seat, Absence>,
 }
 
 pub(super) struct Gone {

@@ -107,16 +107,12 @@ impl Leading<'_> {
             ToHost::Overdue { turn, .. } => {
                 for (_, place) in subscribers.places.iter_mut() {
                     if place.holder.is_some_and(|holder| holder.feed == feed) {
-                        place.edge_lost_at = Some(turn);
+                        place.edge_faults.note(turn);
                     }
                 }
             }
             ToHost::Login { seat, login, .. } if subscribers.holder(seat) == Some(feed) => {
-                let is_new_game = sequencer.is_later_login(seat, login);
                 sequencer.log_in(seat, login);
-                if is_new_game {
-                    self.on_new_game(slot, seat);
-                }
             }
             ToHost::LateLink { seat, next_turn, link, .. }
                 if subscribers.holder(seat) == Some(feed) =>
@@ -242,7 +238,7 @@ impl Leading<'_> {
                 if place.holder.is_some_and(|holder| holder.feed == feed) {
                     sequencer.note_edge(self.cx.now, seat, is_heard);
                     if !is_heard {
-                        place.edge_lost_at = Some(sequencer.turns_closed());
+                        place.edge_faults.note(sequencer.turns_closed());
                     }
                 }
             }

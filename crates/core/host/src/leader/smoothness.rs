@@ -13,7 +13,7 @@ use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{SeatPing, ServerMessage, Stall};
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::line::{Sample, Transport};
-use ironfield_protocol::smoothness::is_stall;
+use ironfield_protocol::smoothness::{is_stall, last_turn_of};
 use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{MatchSpec, Seat, TurnNumber, frame};
 use std::collections::BTreeMap;
@@ -54,8 +54,12 @@ fn lag_turns(hosted: &Hosted, seat: Seat, place: &Place) -> u16 {
 impl Place {
     /// Whether the seat's edge fell silent, was missing a turn or sent players away, at about this turn or since.
     pub(super) fn was_edge_lost_since(&self, turn: TurnNumber, spec: &MatchSpec) -> bool {
+        self.was_edge_lost(turn, TurnNumber::MAX, spec)
+    }
+
+    fn was_edge_lost(&self, from: TurnNumber, until: TurnNumber, spec: &MatchSpec) -> bool {
         let slack = EDGE_LOST_WITHIN_S * u32::from(spec.turn_hz);
-        self.edge_lost_at.is_some_and(|lost_at| turn <= lost_at.saturating_add(slack))
+        self.edge_faults.touches(from.saturating_sub(slack), until)
     }
 }
 
@@ -224,7 +228,8 @@ impl Leading<'_> {
             earlier(self.cx.unix_ms_at(self.cx.now), stall.ago_ms.min(REPORTED_WITHIN_MS));
         let wait = Wait { from_ms: earlier(until_ms, stall.wait_ms), until_ms, turn: stall.turn };
         let (place, spec) = (&led.subscribers.places[seat], hosted.room.spec());
-        let is_edge_at_fault = left_late || place.was_edge_lost_since(stall.turn, spec);
+        let last_turn = last_turn_of(stall, spec.period());
+        let is_edge_at_fault = left_late || place.was_edge_lost(stall.turn, last_turn, spec);
         let was_blocked =
             self.leader.blocked_at.is_some_and(|at| self.cx.unix_ms_at(at) >= wait.from_ms);
         let stall =

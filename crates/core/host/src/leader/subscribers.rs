@@ -110,8 +110,8 @@ pub(super) struct Place {
     /// What the last sample of its line said.
     pub(super) round_trip_ms: u16,
     pub(super) lag_turns: u16,
-    /// The turn at which its player's edge last fell silent, or was missing a turn.
-    pub(super) edge_lost_at: Option<TurnNumber>,
+    /// The turns at which its player's edge has lately fallen silent, or been missing a turn.
+    pub(super) edge_faults: ironfield_protocol::smoothness::Spell,
 }
 
 /// The client connection that holds a seat, and the feed that it is behind.

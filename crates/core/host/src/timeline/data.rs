@@ -196,11 +196,6 @@ impl Timeline {
         counts
     }
 
-    /// The first leader that any replica remembers, unless it has given way to newer ones.
-    pub(super) fn first_leader(&self) -> Option<&Leadership> {
-        self.leaders.first().filter(|_| self.leaders.len() < LEADERS_MAX)
-    }
-
     /// When the oldest of its notes was made, unless that one may have given way to newer ones.
     pub(super) fn began_ms(&self) -> Option<u64> {
         let led = self.leaders.iter().map(|it| it.at_ms).min()?;
@@ -217,9 +212,9 @@ impl Timeline {
     }
 
     fn mark_of(&self, stall: &SeatStall) -> Mark {
-        match self.cause(stall) {
+        match self.cause(stall, None) {
             Cause::Room | Cause::Edge => Mark::RoughByServers,
-            Cause::Player | Cause::Unknown => Mark::Rough,
+            Cause::Unknown => Mark::Rough,
         }
     }
 

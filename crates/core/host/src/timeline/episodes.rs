@@ -1,6 +1,5 @@
 //! Works out each time that a seat's player went without turns, with its cause and who that player was.
 
-use super::cause::Onset;
 use super::data::{SeatTimeline, Timeline};
 use super::note::{Absence, Comeback, SeatStall, Wait};
 use super::roster::Member;
@@ -8,11 +7,6 @@ use ironfield_protocol::Seat;
 use ironfield_protocol::smoothness::is_stall;
 use ironfield_protocol::timeline::{self as json, Cause};
 use std::time::Duration;
-
-pub(super) const LOSSY_PERCENT: f64 = 1.0;
-
-/// A client may give up a connection that is younger than this because of the fault that it has just fled.
-const SETTLED_AFTER_MS: u64 = 3000;
 
 /// One time that a player went without turns, as its client reported it, or the leader saw it, or both.
 #[derive(Clone, Copy)]
@@ -99,91 +93,13 @@ impl<'a> SeatView<'a> {
             self.episodes.push(Episode {
                 player,
                 wait: stall.wait,
-                cause: self.cause(timeline, &stall, absence, player),
+                cause: cause(timeline, &stall, absence),
                 absence,
                 is_reported,
                 is_over: is_reported || back_ms.is_some_and(|at| self.player_at(at) == player),
             });
         }
         self.episodes.sort_by_key(|it| it.wait);
-    }
-
-    fn cause(
-        &self,
-        timeline: &Timeline,
-        stall: &SeatStall,
-        absence: Option<Absence>,
-        player: Option<&str>,
-    ) -> Cause {
-        if absence.is_some_and(|it| it.began_earlier && it.from_ms == stall.wait.from_ms) {
-            return Cause::Unknown;
-        }
-        let witnessed_ms = absence.and_then(|it| it.witnessed_ms());
-        // A client also closes its connection when it has waited in vain, to reload, or to leave an edge that it has just tried.
-        let just_before = stall.wait.from_ms.saturating_sub(SETTLED_AFTER_MS)..=stall.wait.from_ms;
-        let began_by_closing = witnessed_ms.is_some()
-            && !self.line.connections.iter().any(|it| just_before.contains(&it.from_ms))
-            && absence.is_some_and(|it| {
-                let waited = Duration::from_millis(it.from_ms.saturating_sub(stall.wait.from_ms));
-                it.comeback != Comeback::WithoutWorld && !is_stall(waited, timeline.period(), false)
-            });
-        let is_long = timeline.is_long(&stall.wait, began_by_closing);
-        let is_room_sound = || {
-            timeline.onset(&SeatStall { is_edge_at_fault: false, ..*stall }, None) == Onset::Sound
-        };
-        match absence {
-            // No fault of the servers ends a game, and nobody gives up on one so soon.
-            Some(Absence { comeback: Comeback::NewGame, .. }) if !is_long && is_room_sound() => {
-                return Cause::Player;
-            }
-            // A game also reloads when another player's snapshot was bad.
-            Some(Absence { comeback: Comeback::WithoutWorld, is_inferred: true, .. }) => {
-                return Cause::Unknown;
-            }
-            _ => {}
-        }
-        // A brief fault of an edge can pass unnoticed, so a short stall needs a sign on the player's side.
-        let is_players = || {
-            (is_long || self.is_usually_lossy(timeline, player))
-                && !self.shares_with_a_neighbour(timeline, &stall.wait)
-        };
-        match timeline.onset(stall, witnessed_ms) {
-            Onset::Fault(cause) => cause,
-            Onset::Sound if is_players() => Cause::Player,
-            Onset::Sound | Onset::Unclear => Cause::Unknown,
-        }
-    }
-
-    /// Whether most of the player's spans show loss. One fault of its edge shows as loss too, but in two spans at most.
-    /// An overloaded edge loses packets for longer, so a span does not count if an edge stalled any player in it.
-    fn is_usually_lossy(&self, timeline: &Timeline, player: Option<&str>) -> bool {
-        let own = self.spans().filter(|it| self.player_of(it) == Some(player));
-        let sampled = Vec::from_iter(own.filter(|it| it.loss_percent.is_some()));
-        let has_edge_fault = |span: &json::SeatSpan| {
-            timeline.seats.iter().flat_map(|it| &it.stalls).any(|it| {
-                it.is_edge_at_fault
-                    && it.wait.from_ms < span.until_unix_ms
-                    && it.wait.until_ms >= span.from_unix_ms
-            })
-        };
-        let lossy = sampled.iter().filter(|it| it.loss_percent >= Some(LOSSY_PERCENT));
-        let lossy = lossy.filter(|it| !has_edge_fault(it)).count();
-        lossy > 2 && 2 * lossy > sampled.len()
-    }
-
-    /// Whether another player at the same edge began to wait together with this one, and for about as long. The fault
-    /// may then be in that edge's network, or on a line that the two share.
-    fn shares_with_a_neighbour(&self, timeline: &Timeline, wait: &Wait) -> bool {
-        let edge_of = |line: &SeatTimeline| {
-            let connection = line.connections.iter().rfind(|it| it.from_ms <= wait.from_ms)?;
-            Some((connection.endpoint.cell, connection.endpoint.edge))
-        };
-        let others = timeline.seats.iter().filter(|&it| !std::ptr::eq(it, self.line));
-        others.filter(|it| edge_of(it) == edge_of(self.line)).any(|line| {
-            let absences = line.troubles.absences.iter().map(|it| it.stall(wait.until_ms).wait);
-            let mut waits = line.stalls.iter().map(|it| it.wait).chain(absences);
-            waits.any(|it| it.began_with(wait) && 2 * it.overlap_ms(wait) > wait.len_ms())
-        })
     }
 
     pub fn spans(&self) -> impl Iterator<Item = json::SeatSpan> {
@@ -209,6 +125,15 @@ impl<'a> SeatView<'a> {
             self.line.troubles.arrivals.first().is_some_and(|it| it.at_ms <= span.from_unix_ms);
         let first = if earlier { self.player_at(span.from_unix_ms) } else { last };
         (first == last).then_some(last)
+    }
+}
+
+fn cause(timeline: &Timeline, stall: &SeatStall, absence: Option<Absence>) -> Cause {
+    match absence {
+        Some(it) if it.began_earlier && it.from_ms == stall.wait.from_ms => Cause::Unknown,
+        // Nobody saw this one begin, and a game may have crashed or reloaded.
+        Some(Absence { comeback: Comeback::WithoutWorld, is_inferred: true, .. }) => Cause::Unknown,
+        _ => timeline.cause(stall, absence.and_then(|it| it.witnessed_ms())),
     }
 }
 

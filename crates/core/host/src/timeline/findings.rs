@@ -2,17 +2,18 @@
 //! a match with no findings has had none.
 
 use super::data::Timeline;
-use super::episodes::{Episode, LOSSY_PERCENT, SeatView, usual_round_trip_ms};
+use super::episodes::{Episode, SeatView, usual_round_trip_ms};
 use super::note::{Lag, Leadership, Wait};
 use super::roster::Roster;
 use super::troubles::LAG_TOLD_WITHIN_MS;
 use ironfield_protocol::line::SAMPLE_EVERY;
-use ironfield_protocol::timeline::{Blame, Cause, Finding, FindingKind as Kind, SeatSpan};
+use ironfield_protocol::timeline::{Cause, Finding, FindingKind as Kind, SeatSpan};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 /// A failover takes no longer than this, unless the match has lost its majority.
 const FAILOVER_MS_MAX: u64 = 3000;
+const LOSSY_PERCENT: f64 = 1.0;
 const LONG_ROUND_TRIP_MS: u32 = 250;
 const SAMPLE_MS: u64 = SAMPLE_EVERY.as_millis() as u64;
 
@@ -36,20 +37,17 @@ pub(super) fn find(
     let mut all = room_findings(timeline, seats);
     all.extend(standing_since_ms.map(|since_ms| Finding {
         from_unix_ms: Some(since_ms),
-        ..finding(Kind::StandingStill, Blame::Servers, end_ms.saturating_sub(since_ms))
+        ..finding(Kind::StandingStill, end_ms.saturating_sub(since_ms))
     }));
     let began_ms = timeline.began_ms();
     if began_ms
         .zip(started_ms)
         .is_some_and(|(began, started)| began > started + FIRST_NOTE_WITHIN_MS)
     {
-        all.push(Finding {
-            until_unix_ms: began_ms,
-            ..finding(Kind::RecordLost, Blame::Servers, 0)
-        });
+        all.push(Finding { until_unix_ms: began_ms, ..finding(Kind::RecordLost, 0) });
     }
     for seat in seats {
-        all.extend(seat.findings(timeline, roster.turn_hz, played_ms));
+        all.extend(seat.findings(roster.turn_hz, played_ms));
     }
 
     // Findings of one kind about one player become one, which describes the worst.
@@ -57,7 +55,8 @@ pub(super) fn find(
     let mut grouped = BTreeMap::<_, Finding>::new();
     for it in all {
         // A player who is still away must not hide behind a longer absence that has ended.
-        let key = (it.seat, it.player.clone(), it.kind, it.blame, it.until_unix_ms.is_some());
+        let key =
+            (it.seat, it.player.clone(), it.kind, it.server_fault, it.until_unix_ms.is_some());
         grouped
             .entry(key)
             .and_modify(|worst| {
@@ -70,13 +69,16 @@ pub(super) fn find(
     findings
 }
 
-fn finding(kind: Kind, blame: Blame, cost_ms: u64) -> Finding {
-    Finding { kind, blame, times: 1, cost_ms, ..Finding::default() }
+fn finding(kind: Kind, cost_ms: u64) -> Finding {
+    use Kind::*;
+    let server_fault =
+        matches!(kind, StandingStill | Failover | Handover | SlowHosts | Outage | RecordLost);
+    Finding { kind, server_fault, times: 1, cost_ms, ..Finding::default() }
 }
 
-fn finding_of(wait: Wait, kind: Kind, blame: Blame) -> Finding {
+fn finding_of(wait: Wait, kind: Kind) -> Finding {
     let (from_unix_ms, until_unix_ms) = (Some(wait.from_ms), Some(wait.until_ms));
-    Finding { from_unix_ms, until_unix_ms, ..finding(kind, blame, wait.len_ms()) }
+    Finding { from_unix_ms, until_unix_ms, ..finding(kind, wait.len_ms()) }
 }
 
 /// One finding for each time that the room or its leader made players wait. A quick failover is no stall of the room,
@@ -102,7 +104,7 @@ fn room_findings(timeline: &Timeline, seats: &[SeatView]) -> Vec<Finding> {
             Some(_) => Kind::Handover,
             None => Kind::SlowHosts,
         };
-        Finding { node: next.map(|it| it.host), ..finding_of(wait, kind, Blame::Servers) }
+        Finding { node: next.map(|it| it.host), ..finding_of(wait, kind) }
     };
     incidents.into_iter().map(explain).collect()
 }
@@ -121,7 +123,7 @@ impl Episode<'_> {
 }
 
 impl SeatView<'_> {
-    fn findings(&self, timeline: &Timeline, turn_hz: u8, played_ms: u64) -> Vec<Finding> {
+    fn findings(&self, turn_hz: u8, played_ms: u64) -> Vec<Finding> {
         let lag_ms =
             |lag: &Lag| (1000 * u64::from(lag.turns)).checked_div(turn_hz.into()).unwrap_or(0);
         let mut lags = self.lags();
@@ -141,19 +143,12 @@ impl SeatView<'_> {
         for lag in lags.iter().filter(|it| lag_ms(it) >= NOTICED_LAG_MS) {
             let wait = Wait { from_ms: lag.from_ms, until_ms: lag.until_ms, turn: 0 };
             let found = match lag.is_told {
-                true => Finding {
-                    cost_ms: lag_ms(lag),
-                    ..finding_of(wait, Kind::GameBehind, Blame::Device)
-                },
-                false => finding_of(wait, Kind::Silent, Blame::Player),
+                true => Finding { cost_ms: lag_ms(lag), ..finding_of(wait, Kind::GameBehind) },
+                false => finding_of(wait, Kind::Silent),
             };
-            // A span does not say when its lag began, or whether the game was loading then.
-            let is_own =
-                self.line.troubles.lags.contains(lag) && timeline.is_own_lag(self.line, lag);
-            let blame = if is_own { found.blame } else { Blame::Unknown };
             all.push((
                 self.player_at(lag.until_ms),
-                Finding { lag_ms: Some(lag_ms(lag)), blame, ..found },
+                Finding { lag_ms: Some(lag_ms(lag)), ..found },
             ));
         }
         let mut players = Vec::from_iter(self.spans().filter_map(|it| self.player_of(&it)));
@@ -162,20 +157,14 @@ impl SeatView<'_> {
         for player in players {
             let round_trip_ms = self.usual_round_trip_ms(player);
             if let Some(ms) = round_trip_ms.filter(|&ms| ms >= LONG_ROUND_TRIP_MS) {
-                // One fault of an edge lengthens the round trip too, but in two spans at most.
-                let own = self.spans().filter(|it| self.player_of(it) == Some(player));
-                let long = own.filter(|it| it.round_trip_ms >= Some(LONG_ROUND_TRIP_MS)).count();
-                let blame = if long > 2 { Blame::Line } else { Blame::Unknown };
-                let found = finding(Kind::LongPath, blame, ms.into());
+                let found = finding(Kind::LongPath, ms.into());
                 all.push((player, Finding { round_trip_ms, ..found }));
             }
         }
         for member in self.members.unwrap_or_default().iter().filter(|it| it.no_show) {
             let arrival = self.line.troubles.arrivals.iter().find(|it| it.player == member.player);
             let from_unix_ms = arrival.map(|it| it.at_ms);
-            // A leader hears nothing of a player whom the edges have failed or refused.
-            let found =
-                Finding { from_unix_ms, ..finding(Kind::NeverCame, Blame::Unknown, played_ms) };
+            let found = Finding { from_unix_ms, ..finding(Kind::NeverCame, played_ms) };
             all.push((member.player.as_deref(), found));
         }
         let named = all.into_iter().map(|(player, it): (Option<&str>, _)| Finding {
@@ -223,24 +212,16 @@ impl SeatView<'_> {
 
         let is_more_than_a_wait = !is_over
             || absence.is_some_and(|it| it.dropped_ms.is_some() || it.has_paused_the_match);
-        let (kind, blame) = match cause {
-            Cause::Edge if !is_more_than_a_wait => (Kind::EdgeStall, Blame::Servers),
-            Cause::Edge | Cause::Room => (Kind::ConnectionLost, Blame::Servers),
-            // A client that reports the gap has run through it. Otherwise the game may have crashed.
-            Cause::Player if is_broken && is_reported => (Kind::ConnectionLost, Blame::Line),
-            Cause::Player if is_broken => (Kind::ConnectionLost, Blame::Player),
-            Cause::Player if loss_percent.is_some() || round_trip_ms.is_some() => {
-                (Kind::LineStall, Blame::Line)
-            }
-            Cause::Unknown if absence.is_some() => (Kind::ConnectionLost, Blame::Unknown),
-            Cause::Unknown if wait.len_ms() < NOTICED_LAG_MS => (Kind::ShortStall, Blame::Unknown),
-            Cause::Unknown => (Kind::LongStall, Blame::Unknown),
-            // One lost packet can cause a short stall, and leave no sign in the samples around it.
-            Cause::Player if wait.len_ms() < NOTICED_LAG_MS => (Kind::ShortStall, Blame::Player),
-            Cause::Player => (Kind::GameHung, Blame::Device),
+        let kind = match cause {
+            Cause::Edge if !is_more_than_a_wait => Kind::EdgeStall,
+            Cause::Edge | Cause::Room => Kind::ConnectionLost,
+            Cause::Unknown if absence.is_some() => Kind::ConnectionLost,
+            Cause::Unknown if loss_percent.is_some() || round_trip_ms.is_some() => Kind::LineStall,
+            Cause::Unknown if wait.len_ms() < NOTICED_LAG_MS => Kind::ShortStall,
+            Cause::Unknown => Kind::LongStall,
         };
         let absence = absence.unwrap_or_default();
-        let is_players = blame != Blame::Servers;
+        let server_fault = cause != Cause::Unknown;
         Finding {
             from_unix_ms: (is_reported || !absence.began_earlier).then_some(wait.from_ms),
             until_unix_ms: is_over.then_some(wait.until_ms),
@@ -248,10 +229,11 @@ impl SeatView<'_> {
             reconnected: is_broken && is_over,
             dropped_unix_ms: absence.dropped_ms,
             paused: absence.has_paused_the_match,
-            loss_percent: loss_percent.filter(|_| is_players),
-            round_trip_ms: round_trip_ms.filter(|_| is_players),
-            lag_ms: behind_ms.filter(|&ms| ms >= NOTICED_LAG_MS && kind == Kind::GameHung),
-            ..finding_of(wait, kind, blame)
+            loss_percent: loss_percent.filter(|_| !server_fault),
+            round_trip_ms: round_trip_ms.filter(|_| !server_fault),
+            lag_ms: behind_ms.filter(|&ms| ms >= NOTICED_LAG_MS && kind == Kind::LongStall),
+            server_fault,
+            ..finding_of(wait, kind)
         }
     }
 }

@@ -130,8 +130,6 @@ pub enum Comeback {
     Resumed,
     /// It lacked turns that its player had played. It is a new game, or one that reloads.
     WithoutWorld,
-    /// It logged in as a new game.
-    NewGame,
 }
 
 /// A time in which a game was behind its match, by at most this many turns.

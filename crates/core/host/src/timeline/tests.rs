@@ -4,7 +4,7 @@ use super::note::{Leadership, Note, SeatStall, Wait};
 use super::roster::Roster;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::line::{Endpoint, Sample, Transport};
-use ironfield_protocol::timeline::{Blame, Cause};
+use ironfield_protocol::timeline::Cause;
 use ironfield_protocol::{CellId, NodeId, Seat};
 
 /// The start of a minute, at which the match starts too.
@@ -94,13 +94,13 @@ fn a_client_cannot_spoil_the_minutes_in_which_it_was_served() {
 fn a_stall_is_the_rooms_only_if_the_room_began_it_or_shared_most_of_it() {
     let (timeline, _) = with([created(), Note::RoomStalled(wait(60_000, 400))]);
     let cause = |wait, is_edge_at_fault| {
-        timeline.cause(&SeatStall { wait, is_edge_at_fault, is_leader_at_fault: false })
+        timeline.cause(&SeatStall { wait, is_edge_at_fault, is_leader_at_fault: false }, None)
     };
     assert_eq!(cause(wait(60_080, 410), true), Cause::Room);
     assert_eq!(cause(wait(60_080, 3000), false), Cause::Room);
     assert_eq!(cause(wait(60_080, 9000), false), Cause::Unknown);
     assert_eq!(cause(wait(70_000, 9000), true), Cause::Unknown);
-    assert_eq!(cause(wait(40_000, 30_000), false), Cause::Player);
+    assert_eq!(cause(wait(40_000, 30_000), false), Cause::Unknown);
     assert_eq!(cause(wait(70_000, 400), true), Cause::Edge);
 }
 
@@ -143,64 +143,35 @@ fn copies_of_different_ages_merge_into_the_whole_in_either_order_and_only_once()
 
 /// A new leader cannot know whose edge was lost, and a client dates its stall late by the time that its report takes.
 #[test]
-fn a_stall_around_a_change_of_leader_is_not_put_down_to_the_player() {
+fn only_a_stall_that_begins_at_a_change_of_leader_is_put_down_to_it() {
     for is_failover in [true, false] {
         let (at_ms, turn) = (START_MS + 20_000, Some(200));
         let led = Leadership { term: 2, at_ms, host: NodeId(2), is_failover, turn };
         let timeline = with([created(), Note::Led(led)]).0;
         let cause = |from_ms, len_ms| {
-            timeline.cause(&SeatStall {
-                wait: wait(from_ms, len_ms),
-                is_edge_at_fault: false,
-                is_leader_at_fault: false,
-            })
+            timeline.cause(
+                &SeatStall {
+                    wait: wait(from_ms, len_ms),
+                    is_edge_at_fault: false,
+                    is_leader_at_fault: false,
+                },
+                None,
+            )
         };
         assert_eq!([19_900, 20_005, 20_300].map(|at| cause(at, 300)), [Cause::Room; 3]);
         assert_eq!([17_000, 19_000, 22_000].map(|at| cause(at, 300)), [Cause::Unknown; 3]);
-        assert_eq!(
-            [15_000, 17_000, 22_000].map(|at| cause(at, 3200)),
-            [Cause::Player, Cause::Unknown, Cause::Player]
-        );
+        assert_eq!([15_000, 17_000, 22_000].map(|at| cause(at, 3200)), [Cause::Unknown; 3]);
     }
 }
 
 #[test]
-fn a_player_is_not_blamed_for_a_time_of_which_the_rooms_record_may_be_missing() {
-    let stall =
-        SeatStall { wait: wait(10_000, 5000), is_edge_at_fault: false, is_leader_at_fault: false };
-    let cause = |notes: Vec<Note>| with(notes).0.cause(&stall);
-    let Note::Led(confirmed) = failover(2, 14, 139) else { unreachable!() };
-    assert_eq!(cause(vec![created()]), Cause::Player);
-    // The first leader may have seen the player's edge fail, and taken that with it.
-    assert_eq!(cause(vec![created(), Note::Led(confirmed)]), Cause::Unknown);
-    assert_eq!(
-        cause(vec![created(), Note::Led(Leadership { turn: None, ..confirmed })]),
-        Cause::Unknown
-    );
-    assert_eq!(cause(vec![failover(9, 30, 200)]), Cause::Unknown);
-}
-
-#[test]
-fn loss_at_an_edge_that_stalls_other_players_is_no_evidence_against_a_line() {
-    for (is_edge_at_fault, cause) in [(false, Cause::Player), (true, Cause::Unknown)] {
-        let spans = (0..6).flat_map(|span| {
-            let wait = wait(10_000 * span + 8000, 300);
-            let stall = SeatStall { wait, is_edge_at_fault, is_leader_at_fault: false };
-            [sample(0, 10 * span + 1, 1, 9), Note::SeatStalled { seat: Seat(1), stall, start: 0 }]
-        });
-        let (timeline, _) = with(spans.chain([created(), stall(0, wait(23_000, 400))]));
-        assert_eq!(timeline.report(None, START_MS + 60_000).seats[0].stalls[0].cause, cause);
-    }
-}
-
-#[test]
-fn a_lag_that_only_a_span_shows_is_put_down_to_nobody() {
+fn a_lag_that_only_a_span_shows_is_found() {
     let mut late = sample(0, 35, 1, 9);
     let Note::Sample { sample: it, .. } = &mut late else { unreachable!() };
     it.lag_turns = 15;
     let (mut timeline, _) = with([created(), sample(0, 1, 1, 9), late]);
     timeline.roster = Some(Box::new(Roster { turn_hz: 10, ..Roster::default() }));
     let findings = timeline.report(None, START_MS + 60_000).findings;
-    let found = Vec::from_iter(findings.iter().map(|it| (it.lag_ms, it.blame)));
-    assert_eq!(found, [(Some(1500), Blame::Unknown)]);
+    let found = Vec::from_iter(findings.iter().map(|it| (it.lag_ms, it.server_fault)));
+    assert_eq!(found, [(Some(1500), false)]);
 }

@@ -8,7 +8,7 @@ use ironfield_protocol::client::{Action, Stall};
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::line::{Endpoint, Sample, Transport};
 use ironfield_protocol::registration::{Policy, Registration};
-use ironfield_protocol::timeline::{Blame, Cause, Finding, FindingKind as Kind, TimelineReport};
+use ironfield_protocol::timeline::{Cause, Finding, FindingKind as Kind, TimelineReport};
 use ironfield_protocol::upstream::{FeedId, ToHost};
 use ironfield_protocol::{
     CellId, MatchId, MatchSpec, NodeId, PassGeneration, Seat, StateHash, Time,
@@ -226,7 +226,7 @@ fn a_line_that_dies_is_found_with_its_time_and_its_drop_and_outlasts_every_leade
         story.disconnect(BOB, silent_ms);
         story.run_ms(15_000);
         let [lost] = story.found([Kind::ConnectionLost]);
-        assert_eq!((lost.player.as_deref(), lost.blame), (Some("bob"), Blame::Player));
+        assert_eq!((lost.player.as_deref(), lost.server_fault), (Some("bob"), false));
         assert_eq!((lost.until_unix_ms, lost.reconnected, lost.paused), (None, false, false));
         assert_near(lost.from_unix_ms, lost_ms, 1);
         assert_near(lost.dropped_unix_ms, lost_ms + u64::from(silent_ms.max(10_000)), 1200);
@@ -304,7 +304,7 @@ fn a_quick_failover_is_found_by_the_stalls_of_its_players() {
     story.run_ms(3000);
     let [failover, _] = story.found([Kind::Failover, Kind::Handover]);
     // The draining host has won the election, and handed over again before it could confirm its note.
-    assert_eq!((failover.blame, failover.node), (Blame::Servers, Some(leader)));
+    assert_eq!((failover.server_fault, failover.node), (true, Some(leader)));
     assert_ne!(story.leader(), Some(leader));
 }
 
@@ -328,7 +328,7 @@ fn a_players_own_outage_stays_its_own_whenever_the_leader_changes_during_it() {
         story.cell.call(story.leader().unwrap(), Call::Drain(true)).unwrap();
         story.run_ms(5000);
         let [lost, _] = story.found([Kind::ConnectionLost, Kind::Failover]);
-        assert_eq!(lost.blame, if is_reported { Blame::Line } else { Blame::Player });
+        assert!(!lost.server_fault);
         assert_near(len_ms(&lost), 9000, 100);
         assert_eq!(story.report().seats[1].stall_count, 1);
     }
@@ -428,20 +428,21 @@ fn players_are_not_blamed_when_their_edges_machine_briefly_sends_nothing() {
         story.run_ms(wait_ms);
         seats.iter().for_each(|&seat| story.report_stall(seat, turn, wait_ms));
         story.run_ms(3000);
-        let found = story.report().findings.into_iter().map(|it| (it.seat, it.kind, it.blame));
-        let expected = seats.iter().map(|&seat| (Some(seat), kind, Blame::Unknown));
+        let found =
+            story.report().findings.into_iter().map(|it| (it.seat, it.kind, it.server_fault));
+        let expected = seats.iter().map(|&seat| (Some(seat), kind, false));
         assert_eq!(Vec::from_iter(found), Vec::from_iter(expected));
     }
 }
 
 #[test]
-fn a_player_is_blamed_for_a_long_stall_that_its_neighbour_does_not_share() {
+fn a_long_stall_of_one_player_at_a_sound_edge_is_no_server_fault() {
     let mut story = Story::new();
     let turn = story.turns();
     story.run_ms(4000);
     story.report_stall(BOB, turn, 4000);
     story.run_ms(3000);
-    assert_eq!(story.found([Kind::GameHung])[0].blame, Blame::Device);
+    assert!(!story.found([Kind::LongStall])[0].server_fault);
 }
 
 #[test]
@@ -452,7 +453,7 @@ fn the_servers_are_blamed_for_the_same_stalls_if_the_edge_owns_up() {
     story.run_ms(300);
     [Seat(0), BOB].into_iter().for_each(|seat| story.report_stall(seat, turn, 300));
     story.run_ms(3000);
-    assert_eq!(story.found([Kind::EdgeStall; 2]).map(|it| it.blame), [Blame::Servers; 2]);
+    assert_eq!(story.found([Kind::EdgeStall; 2]).map(|it| it.server_fault), [true; 2]);
 }
 
 /// No leader has seen the player go, so its edge may have been lost with the leader.
@@ -468,7 +469,7 @@ fn a_long_outage_that_begins_unseen_in_a_failover_is_put_down_to_nobody() {
     story.report_stall(BOB, turn, 9100);
     story.run_ms(5000);
     let [lost, _] = story.found([Kind::ConnectionLost, Kind::Failover]);
-    assert_eq!(lost.blame, Blame::Unknown);
+    assert!(!lost.server_fault);
     assert_near(len_ms(&lost), 9100, 100);
 }
 
@@ -486,9 +487,9 @@ fn a_players_own_outage_stays_its_own_though_the_leader_dies_just_after_it_begin
     story.run_ms(5000);
     let report = story.report();
     let [stall] = &report.seats[1].stalls[..] else { panic!("{report:#?}") };
-    assert_eq!(stall.cause, Cause::Player, "the servers are blamed for a player's outage");
+    assert_eq!(stall.cause, Cause::Unknown, "the servers are blamed for a player's outage");
     let [lost, _] = story.found([Kind::ConnectionLost, Kind::Failover]);
-    assert_eq!(lost.blame, Blame::Line);
+    assert!(!lost.server_fault);
 }
 
 #[test]
@@ -503,13 +504,11 @@ fn a_dead_line_is_found_though_a_new_client_replaces_it_within_two_seconds() {
     story.tell(|feed| ToHost::Detach { feed, seat: BOB, conn, silent_ms: 0 });
     story.run_ms(8000);
     assert_ne!(story.report().findings, [], "a dead line has no finding");
-    // So far the client may also be the old one, which reloads.
-    assert_eq!(story.found([Kind::ConnectionLost])[0].blame, Blame::Unknown);
+    assert!(!story.found([Kind::ConnectionLost])[0].server_fault);
 }
 
-/// A report may wait for a packet to share, and the leader keeps only the last turn at which the edge was late.
+/// A report may wait for a packet to share, so the leader may hear of later trouble first.
 #[test]
-#[should_panic(expected = "the servers are blamed for an earlier stall")]
 fn an_edge_is_not_blamed_for_a_stall_that_was_over_before_it_was_late() {
     let mut story = Story::new();
     let stall = Stall { turn: story.turns(), wait_ms: 300, ago_ms: 1500 };
@@ -519,8 +518,24 @@ fn an_edge_is_not_blamed_for_a_stall_that_was_over_before_it_was_late() {
     story.run_ms(300);
     story.tell(|feed| ToHost::Stall { feed, seat: BOB, stall, left_late: false });
     story.run_ms(3000);
-    let blame = story.report().findings[0].blame;
-    assert_ne!(blame, Blame::Servers, "the servers are blamed for an earlier stall");
+    assert!(
+        !story.report().findings[0].server_fault,
+        "the servers are blamed for an earlier stall"
+    );
+}
+
+#[test]
+fn an_edge_that_is_still_late_when_a_stall_is_reported_is_blamed_for_it() {
+    let mut story = Story::new();
+    let stall = Stall { turn: story.turns(), wait_ms: 300, ago_ms: 1500 };
+    for _ in 0..4 {
+        let turn = story.turns();
+        story.tell(|feed| ToHost::Overdue { feed, turn });
+        story.run_ms(450);
+    }
+    story.tell(|feed| ToHost::Stall { feed, seat: BOB, stall, left_late: false });
+    story.run_ms(3000);
+    story.found([Kind::EdgeStall]);
 }
 
 #[test]

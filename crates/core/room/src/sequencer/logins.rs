@@ -53,11 +53,6 @@ impl Sequencer {
         self.record.state.logins.get(&seat) > Some(&login)
     }
 
-    /// Whether this login is that of another game than the one which had the seat's pass before.
-    pub fn is_later_login(&self, seat: Seat, login: InputSeq) -> bool {
-        self.record.state.logins.get(&seat).is_some_and(|&former| former < login)
-    }
-
     /// Takes the login of the connection that holds the seat. One that was never given out is ignored.
     pub fn log_in(&mut self, seat: Seat, login: InputSeq) {
         let state = &self.record.state;

@@ -5,7 +5,7 @@ use super::{Oracle, Verdict, require};
 use crate::edge::UNIX_S;
 use crate::scenario::FaultMode;
 use ironfield_core_host::timeline::data::Timeline;
-use ironfield_protocol::timeline::{Blame, Cause, FindingKind, TimelineReport};
+use ironfield_protocol::timeline::{Cause, FindingKind, TimelineReport};
 use ironfield_protocol::{MatchId, Seat, Time};
 
 /// A wait that is this much over the period is a stall for certain.
@@ -29,13 +29,11 @@ impl Oracle {
         if self.fault_mode == FaultMode::OneAtATime {
             self.judge(misses_no_stall(&self.models[room], timeline));
         }
-        let is_new = !self.timelines_tallied.contains(&room);
-        for claim in self.troubles.wrong_blame(room, &report, is_new, &mut self.tally) {
-            self.expect("timeline-misjudges-a-stall", !self.judges_blame, || {
-                format!("a party that had no trouble is blamed, for {claim}")
-            });
-        }
-        if !is_new {
+        let wrong = self.troubles.wrong_blame(&report);
+        self.judge(require("timeline", wrong.is_empty(), || {
+            format!("servers that had no trouble are blamed in match {room}, for {wrong:?}")
+        }));
+        if self.timelines_tallied.contains(&room) {
             return;
         }
         self.timelines_tallied.push(room);
@@ -64,7 +62,7 @@ impl Oracle {
         for (name, cause) in [
             ("stalls put down to a room", Cause::Room),
             ("stalls put down to an edge", Cause::Edge),
-            ("stalls put down to a player", Cause::Player),
+            ("stalls of unknown cause", Cause::Unknown),
         ] {
             let felt = report.seats.iter().flat_map(|seat| &seat.stalls);
             tally.add(name, felt.filter(|it| it.cause == cause).count() as u64);
@@ -72,14 +70,14 @@ impl Oracle {
         for (name, kind) in [
             ("findings of an outage", FindingKind::Outage),
             ("findings of a lost record", FindingKind::RecordLost),
+            ("findings of a lossy line", FindingKind::LineStall),
             ("findings of a game behind", FindingKind::GameBehind),
             ("findings of a silent player", FindingKind::Silent),
         ] {
             tally.add(name, report.findings.iter().filter(|it| it.kind == kind).count() as u64);
         }
-        let blamed = report.findings.iter();
-        let blamed = blamed.filter(|it| !matches!(it.blame, Blame::Servers | Blame::Unknown));
-        tally.add("findings that blame a player", blamed.count() as u64);
+        let unexplained = report.findings.iter().filter(|it| !it.server_fault);
+        tally.add("findings that no server's fault explains", unexplained.count() as u64);
     }
 }
 
@@ -88,7 +86,7 @@ fn unix_ms(time: Time) -> u64 {
 }
 
 fn calls_no_stall_smooth(report: &TimelineReport) -> Verdict {
-    let is_servers = report.findings.iter().any(|it| it.blame == Blame::Servers);
+    let is_servers = report.findings.iter().any(|it| it.server_fault);
     let is_told = (0..=u8::MAX).map(Seat).zip(&report.seats).all(|(seat, line)| {
         let is_named = report.findings.iter().any(|it| it.seat == Some(seat));
         line.stalls.iter().all(|it| is_named || is_servers && it.cause == Cause::Room)
