@@ -71,6 +71,7 @@ before the first release.
 | [one-store](one-store.md) | A cell has one store, and only the store can say that something is absent. |
 | [archive-repair](archive-repair.md) | Archive folders compared their contents and repaired each other, until one store replaced them. |
 | [feed-heads](feed-heads.md) | Hosts tell each other how far the feed has got, so its readers need not list a bucket. |
+| [history](history.md) | A year of history goes to PostgreSQL, and the archive is listed once in each retention. |
 | [search](search.md) | A search scans an index that can be made again from the statuses. |
 | [streaming-replays](streaming-replays.md) | Replays move through temporary files, in bounded memory. |
 

@@ -3,6 +3,7 @@
 //! A fast clock would make every object look old, so the time is the median of the machines' clocks. Where there are
 //! two medians, the one that keeps an object longer is taken.
 
+mod plan;
 mod retention;
 mod sweep;
 
@@ -149,16 +150,23 @@ impl Archive {
 
     async fn keep_sweeping(&self, cell: &impl Cell, section: &str, retention: Duration) {
         loop {
-            // The gap is random, so that the hosts do not all list the store together.
+            // The gap is random, so that the cells do not all sweep the store together.
             let gap = SWEEP_EVERY_MAX.min(retention / 2);
             tokio::time::sleep(gap.mul_f64(0.5 + fastrand::f64())).await;
             for owner in self.cells(cell) {
                 let sweep = async {
+                    // Two hosts that sweep at once only repeat each other's work.
+                    let is_sweeper = crate::indexers(cell).first() == Some(&cell.me());
                     match section {
                         FEED => {
-                            self.sweep(cell, FEED, owner, self.advance_feed_expiry().await?).await
+                            let cutoff = self.advance_feed_expiry().await?;
+                            match is_sweeper {
+                                true => Ok(self.sweep(cell, section, owner, cutoff).await?.deleted),
+                                false => Ok(0),
+                            }
                         }
-                        _ => self.sweep_replays(cell, owner).await,
+                        _ if is_sweeper => self.sweep_replays(cell, owner).await,
+                        _ => Ok(0),
                     }
                 };
                 match sweep.await.map_err(|error| crate::bucket::cause_of(&error)) {
@@ -190,11 +198,12 @@ impl Archive {
         let cutoff = now.saturating_sub(retention.as_secs());
         let sweep = async {
             self.store.raise(Horizon::Begun, owner, cutoff).await?;
-            let mut deleted = self.sweep(cell, REPLAYS, owner, cutoff).await?;
-            self.store.raise(Horizon::Swept, owner, cutoff).await?;
+            let swept = self.sweep(cell, REPLAYS, owner, cutoff).await?;
+            self.store.raise(Horizon::Swept, owner, swept.before_unix_s).await?;
+            let mut deleted = swept.deleted;
             // Nobody keeps a retired cell's index, which has players' ids.
             if owner != self.store.cell {
-                deleted += self.sweep(cell, INDEX, owner, cutoff).await?;
+                deleted += self.sweep(cell, INDEX, owner, cutoff).await?.deleted;
             }
             Ok(deleted)
         };

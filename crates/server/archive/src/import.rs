@@ -76,6 +76,11 @@ pub async fn import(
                 report(outcome);
             }
         }
+        // Without its manifest, a cell's search index is made again, and so has the imported matches.
+        for cell in &files.cells {
+            let manifest = format!("{}/{cell}/{}", layout::INDEX, layout::MANIFEST);
+            unless_missing(bucket.objects.delete(&manifest.into()).await)?;
+        }
         anyhow::Ok(())
     };
     copy_all.await.map_err(|error| anyhow!("the import stopped: {}", cause_of(&error)))

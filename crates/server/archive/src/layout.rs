@@ -10,6 +10,7 @@
 //! replays/<cell>/<group>/cut-off/<match>.<turns>.json   the status that goes with it
 //! feed/<cell>/<stream>/<shelf>/<number>.json   a batch of the feed, or in stream 0 a reader's bookmark
 //! index/<cell>/                                the search index
+//! expiry/<section>/<cell>/                     which objects expire on which day
 //! cells/<cell>/mark                            what tells this store from another
 //! cells/<cell>/foundings/<number>              one for each time that the cell was founded
 //! cells/<cell>/hosts/<check-in>                each host's stream and retention, or its removal
@@ -30,6 +31,9 @@ pub const FORKS: &str = "forks";
 pub const CUT_OFFS: &str = "cut-off";
 pub const FEED: &str = "feed";
 pub const INDEX: &str = "index";
+/// The file of a cell's index that lists the others.
+pub const MANIFEST: &str = "manifest";
+pub const EXPIRY: &str = "expiry";
 pub const UPLOADS: &str = "uploads";
 pub const CELLS: &str = "cells";
 

@@ -20,11 +20,11 @@ use crate::outline::Outline;
 use crate::{Blob, Checksum, Lookup, Name, Result, checksum, streaming};
 use anyhow::ensure;
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::{Stream, TryStreamExt};
 use ironfield_protocol::api::Relative;
 use ironfield_protocol::{CellId, MatchId, NodeId};
 use ironfield_server_net::{Faults, Keys, Traffic};
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use std::path::PathBuf;
 use std::sync::Mutex;
 use tokio_util::io::{StreamReader, SyncIoBridge};
@@ -147,11 +147,17 @@ impl Store {
     }
 
     /// Reads a small file, with no check of its contents or of the store.
-    async fn read_file(&self, path: String) -> Result<Option<Bytes>> {
+    pub(crate) async fn read_file(&self, path: String) -> Result<Option<Bytes>> {
         match unless_missing(self.bucket()?.objects.get(&path.into()).await)? {
             Some(found) => Ok(Some(found.bytes().await?)),
             None => Ok(None),
         }
+    }
+
+    /// Stores a small file that can be made again, in the place of any other.
+    pub(crate) async fn write_file(&self, path: String, file: Bytes) -> Result<()> {
+        self.ensure_in_place().await?;
+        self.bucket()?.replace(&path.into(), file).await
     }
 
     pub(crate) async fn has(&self, path: String) -> Result<bool> {
@@ -173,20 +179,21 @@ impl Store {
         rules.read().await
     }
 
-    /// Visits each file that `owner` has under `section`, with the object that it holds and its date.
-    pub(crate) async fn visit(
+    /// The path and the date of each file in this folder and below, whose path comes after `after`.
+    pub(crate) fn list_after(
         &self,
-        section: &str,
-        owner: CellId,
-        mut visit: impl FnMut(String, Option<Name>, u64),
-    ) -> Result<()> {
+        folder: String,
+        after: String,
+    ) -> Result<impl Stream<Item = Result<(String, u64)>> + use<>> {
         self.ensure_is_confirmed()?;
-        let mut listing = self.bucket()?.objects.list(Some(&format!("{section}/{owner}").into()));
-        while let Some(file) = listing.try_next().await? {
-            let name = layout::name_at(self.cell, file.location.as_ref());
-            visit(file.location.into(), name, file.last_modified.timestamp().max(0) as u64);
-        }
-        Ok(())
+        let (objects, folder) = (&self.bucket()?.objects, folder.into());
+        let listing = match after.is_empty() {
+            true => objects.list(Some(&folder)),
+            false => objects.list_with_offset(Some(&folder), &after.into()),
+        };
+        let dated =
+            |file: ObjectMeta| (file.location.into(), file.last_modified.timestamp().max(0) as u64);
+        Ok(listing.map_ok(dated).err_into())
     }
 
     /// The forks of a match that this store has notes of.
@@ -202,10 +209,16 @@ impl Store {
 
     /// A match's objects in a subfolder of its group's.
     async fn names_in(&self, subfolder: &str, id: MatchId) -> Result<Vec<Name>> {
+        let names = self.names_beside(subfolder, id).await?.into_iter();
+        Ok(names.filter(|name| name.match_id() == Some(id)).collect())
+    }
+
+    /// All the objects in that subfolder.
+    pub(crate) async fn names_beside(&self, subfolder: &str, id: MatchId) -> Result<Vec<Name>> {
         let partition = Partition::Group(id.cell(), id.group());
         let files = self.entries(format!("{}/{subfolder}", partition.path())).await?;
         let names = files.iter().filter_map(|file| partition.name_in(self.cell, subfolder, file));
-        Ok(names.filter(|name| name.match_id() == Some(id)).collect())
+        Ok(names.collect())
     }
 
     /// The names of the files and subfolders at this path.
@@ -217,7 +230,7 @@ impl Store {
     }
 
     /// Those of them that are a number with this suffix, in order.
-    async fn numbers_in(&self, path: String, suffix: &str) -> Result<Vec<u64>> {
+    pub(crate) async fn numbers_in(&self, path: String, suffix: &str) -> Result<Vec<u64>> {
         let names = self.entries(path).await?;
         let number = |name: &String| name.strip_suffix(suffix)?.parse().ok();
         let mut numbers: Vec<u64> = names.iter().filter_map(number).collect();

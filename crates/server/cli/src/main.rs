@@ -5,6 +5,7 @@ mod archive;
 mod config_file;
 #[cfg(feature = "bots")]
 mod dev;
+mod export;
 mod keys;
 mod remote;
 mod replay;
@@ -51,6 +52,8 @@ enum Command {
     /// Import the archive folders of an earlier release into a store
     #[command(subcommand)]
     Archive(archive::Command),
+    /// Copy every cell's results into PostgreSQL, and keep following them
+    Export(export::Args),
     /// Play a workload with bots, inject its faults and check the promises
     #[cfg(feature = "bots")]
     League(Box<ironfield_loadtest::cli::Args>),
@@ -76,6 +79,7 @@ fn run() -> Result<ExitCode> {
         Command::Store(args) => store::run(args),
         Command::Keys(command) => keys::run(command),
         Command::Archive(command) => runtime()?.block_on(archive::run(command)),
+        Command::Export(args) => runtime()?.block_on(export::run(args)),
         Command::Admin(args) => runtime()?.block_on(admin::run(args)),
         #[cfg(feature = "bots")]
         Command::League(args) => Ok(ironfield_loadtest::cli::run(*args)),

@@ -1,82 +1,106 @@
-//! One sweep of the store. A match's objects have different dates, so an old one is deleted only if
+//! Deletes objects that have expired. A match's objects have different dates, so an old one is deleted only if
 //! nothing that remains of its match [needs](Name::needs) it.
 
 use crate::{Archive, Cell, Name, Result, layout};
 use futures_util::{StreamExt, stream};
-use ironfield_protocol::{CellId, MatchId};
+use ironfield_protocol::MatchId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 
 /// A busy cell stores more objects in a second than a bucket deletes one after another.
 const DELETES_AT_ONCE: usize = 8;
 
+/// What became of some expired objects.
+#[derive(Default)]
+pub(super) struct Deletion {
+    pub deleted: usize,
+    /// The paths of those that are still needed, or could not be deleted.
+    pub left: Vec<String>,
+    error: Option<anyhow::Error>,
+}
+
+impl Deletion {
+    /// How many were deleted, or the first error.
+    pub fn outcome(self) -> Result<usize> {
+        self.error.map_or(Ok(self.deleted), Err)
+    }
+}
+
 impl Archive {
-    /// Deletes what `owner` put under `section` before that time, and counts the files. It goes on past any that
-    /// cannot be deleted, and fails afterwards.
-    pub(super) async fn sweep(
-        &self,
-        cell: &impl Cell,
-        section: &str,
-        owner: CellId,
-        before_unix_s: u64,
-    ) -> Result<usize> {
+    /// Deletes those of these expired objects that are not needed. It goes on past any that cannot be deleted.
+    pub(super) async fn delete_expired(&self, cell: &impl Cell, paths: Vec<String>) -> Deletion {
         let (mut matches, mut others) = (BTreeMap::<MatchId, Vec<Name>>::new(), Vec::new());
-        let mut cut_off = BTreeSet::new();
-        let listed = self.store.visit(section, owner, |path, name, unix_s| {
-            let id = name.and_then(Name::match_id);
-            cut_off.extend(name.and_then(Name::turns_kept).and(id));
-            match id.zip(name) {
-                _ if unix_s >= before_unix_s => {}
+        let (count, mut deletion) = (paths.len(), Deletion::default());
+        for path in &paths {
+            let name = layout::name_at(self.store.cell, path);
+            match name.and_then(Name::match_id).zip(name) {
                 Some((id, name)) => matches.entry(id).or_default().push(name),
-                None => others.push(path),
+                None => others.push(path.clone()),
             }
+        }
+        let cut_off = match self.cut_off_beside(Vec::from_iter(matches.keys().copied())).await {
+            Ok(cut_off) => &{ cut_off },
+            Err(error) => return Deletion { deleted: 0, left: paths, error: Some(error) },
+        };
+        let matches = stream::iter(matches).map(|(id, mut old)| async move {
+            let outcome = self.sweep_match(cell, id, &mut old, cut_off.contains(&id)).await;
+            (Vec::from_iter(old.into_iter().map(|it| layout::path(self.store.cell, it))), outcome)
         });
-        listed.await?;
-        let matches = stream::iter(matches)
-            .map(|(id, old)| self.sweep_match(cell, id, old, cut_off.contains(&id)));
-        let others =
-            stream::iter(others).map(async |path| self.store.delete(path).await.map(|()| 1));
-        let mut outcome = Ok(0);
-        let mut counts = pin!(
+        let others = stream::iter(others).map(|path| async move {
+            let outcome = self.store.delete(path.clone()).await;
+            (Vec::from_iter(outcome.is_err().then_some(path)), outcome)
+        });
+        let mut outcomes = pin!(
             matches
                 .buffer_unordered(DELETES_AT_ONCE)
                 .chain(others.buffer_unordered(DELETES_AT_ONCE))
         );
-        while let Some(count) = counts.next().await {
-            outcome = outcome.and_then(|so_far| Ok(so_far + count?));
+        while let Some((left, outcome)) = outcomes.next().await {
+            deletion.left.extend(left);
+            deletion.error = deletion.error.or(outcome.err());
         }
-        outcome
+        Deletion { deleted: count - deletion.left.len(), ..deletion }
     }
 
-    /// Deletes those of a match's `old` objects that are not needed, and counts them.
+    /// The matches with a cut-off in the groups of these matches, which are in order.
+    async fn cut_off_beside(&self, mut ids: Vec<MatchId>) -> Result<BTreeSet<MatchId>> {
+        ids.dedup_by_key(|id| id.group());
+        let mut cut_off = BTreeSet::new();
+        for id in ids {
+            let names = self.store.names_beside(layout::CUT_OFFS, id).await?;
+            cut_off.extend(names.into_iter().filter_map(Name::match_id));
+        }
+        self.store.ensure_in_place().await.map(|()| cut_off)
+    }
+
+    /// Deletes those of a match's `old` objects that are not needed, and leaves the others in that list.
     async fn sweep_match(
         &self,
         cell: &impl Cell,
         id: MatchId,
-        mut old: Vec<Name>,
+        old: &mut Vec<Name>,
         is_cut_off: bool,
-    ) -> Result<usize> {
+    ) -> Result<()> {
         // The replicas are asked first, so a match that goes to the archive meanwhile is not missed.
         let has_companion = old.iter().any(|name| name.is_companion());
         let is_live = if has_companion { cell.is_live(id).await } else { Ok(false) };
-        old.retain(|name| !name.is_companion() || matches!(is_live, Ok(false)));
-        let mut deleted = 0;
-        while !old.is_empty() {
+        let may_go = |name: &Name| !name.is_companion() || matches!(is_live, Ok(false));
+        while old.iter().any(may_go) {
             let endings = match has_companion || is_cut_off {
                 true => self.endings(id).await?,
                 false => Vec::new(),
             };
-            let is_free = |name: &mut Name| !endings.iter().any(|it| it.needs(*name));
-            let free = Vec::from_iter(old.extract_if(.., is_free));
+            let is_free = |name: &Name| may_go(name) && !endings.iter().any(|it| it.needs(*name));
+            let free = Vec::from_iter(old.iter().copied().filter(is_free));
             if free.is_empty() {
                 break;
             }
             for name in free {
                 self.store.delete(layout::path(self.store.cell, name)).await?;
-                deleted += 1;
+                old.retain(|&it| it != name);
             }
         }
-        is_live.map(|_| deleted)
+        is_live.map(drop)
     }
 
     /// The objects of a match's cut-offs, and the status of its result.

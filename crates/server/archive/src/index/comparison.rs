@@ -4,11 +4,12 @@
 //! it lacks are read. It also drops the entries of statuses that are gone, since they have players' ids.
 
 use super::Manifest;
-use crate::layout::REPLAYS;
+use crate::layout::{self, REPLAYS};
 use crate::{Archive, Cell, Lookup, Name, Result, blocking, read_json};
 use anyhow::ensure;
-use futures_util::{StreamExt, stream};
-use ironfield_core_search::{Entry, Tail, Version, entries};
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use ironfield_core_search::{Entry, IndexFile, Key, Tail, Version, entries};
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
 use std::collections::BTreeSet;
@@ -29,14 +30,15 @@ impl Archive {
         let indexed = self.indexed().await?;
         let (mut are_listed, mut lacking) = (vec![false; indexed.len()], Vec::new());
         for owner in self.cells(cell) {
-            let listed = self.store.visit(REPLAYS, owner, |_, name, unix_s| {
+            let mut listing = self.store.list_after(format!("{REPLAYS}/{owner}"), String::new())?;
+            while let Some((path, unix_s)) = listing.try_next().await? {
+                let name = layout::name_at(self.store.cell, &path);
                 match name.and_then(version_of).map(|it| indexed.binary_search(&it)) {
                     Some(Ok(at)) => are_listed[at] = true,
                     Some(Err(_)) => lacking.extend(name.map(|name| (unix_s, name))),
                     None => {}
                 }
-            });
-            listed.await?;
+            }
         }
         self.store.ensure_in_place().await?;
         let gone = indexed.into_iter().zip(are_listed).filter(|it| !it.1).map(|it| it.0);
@@ -104,24 +106,68 @@ impl Archive {
         if gone.is_empty() {
             return Ok(());
         }
-        let is_kept = |it: &Entry| gone.binary_search(&(it.key.id, it.version)).is_err();
         let Manifest { files, tail, .. } = self.index.state().manifest.clone();
-        self.index.state().manifest.tail = Tail::of(&tail.bytes, is_kept);
+        self.index.state().manifest.tail = without(&tail.bytes, gone);
         for file in files {
-            let Some(old) = self.store.read_index_file(&file.number.to_string()).await? else {
-                continue;
-            };
-            let rest = Tail::of(&old, is_kept);
-            if rest.bytes.len() == old.len() {
-                continue;
+            if let Some(old) = self.store.read_index_file(&file.number.to_string()).await? {
+                self.replace_file(file, old.len(), without(&old, gone)).await?;
             }
-            if let Some(new) = rest.as_file(fastrand::u64(..), file.written_unix_s) {
-                self.store.write_index_file(&new.number.to_string(), &rest.bytes).await?;
-                self.index.state().manifest.files.insert(new);
-            }
-            self.drop_file(file).await;
         }
         self.delete_unlisted_files().await
+    }
+
+    /// Replaces a file of `len` bytes by the `rest` of its entries, if it has lost any.
+    async fn replace_file(&self, file: IndexFile, len: usize, rest: Tail) -> Result<()> {
+        if rest.bytes.len() == len {
+            return Ok(());
+        }
+        if let Some(new) = rest.as_file(fastrand::u64(..), file.written_unix_s) {
+            self.store.write_index_file(&new.number.to_string(), &rest.bytes).await?;
+            self.index.state().manifest.files.insert(new);
+        }
+        self.drop_file(file).await;
+        Ok(())
+    }
+
+    /// Drops the entries of matches that ended before `horizon` and have been deleted. It reads only the files that have
+    /// such an entry beside younger ones, since the others are dropped whole.
+    pub(super) async fn drop_expired_entries(&self, horizon: u64) -> Result<()> {
+        let Manifest { files, tail, .. } = self.index.state().manifest.clone();
+        self.index.state().manifest.tail = self.without_expired(&tail.bytes, horizon).await?;
+        for file in files.into_iter().filter(|it| it.oldest.unix_s < horizon) {
+            if let Some(old) = self.store.read_index_file(&file.number.to_string()).await? {
+                self.replace_file(file, old.len(), self.without_expired(&old, horizon).await?)
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A match that reached the store long after its end is still kept. So it asks the store about each, the oldest
+    /// first, until it finds that many in a row are there.
+    async fn without_expired(&self, file: &[u8], horizon: u64) -> Result<Tail> {
+        let old = entries(file).filter(|it| it.key.unix_s < horizon);
+        let (mut old, mut gone) = (Vec::from_iter(old.map(|it| (it.key, it.version))), Vec::new());
+        old.sort_unstable();
+        for some in old.chunks(READS_AT_ONCE) {
+            let is_there = |&(key, version): &(Key, Version)| {
+                let name = match version {
+                    Version::CutOff(turns) => Name::CutOffStatus(key.id, turns),
+                    _ => Name::Status(key.id),
+                };
+                self.store.has(layout::path(self.store.cell, name))
+            };
+            let are_there = try_join_all(some.iter().map(is_there)).await?;
+            if !are_there.contains(&false) {
+                break;
+            }
+            gone.extend(
+                some.iter().zip(are_there).filter(|it| !it.1).map(|(it, _)| (it.0.id, it.1)),
+            );
+        }
+        self.store.ensure_in_place().await?;
+        gone.sort_unstable();
+        Ok(without(file, &gone))
     }
 
     /// A host leaves such files if it stops before it saves the manifest, or keeps the index beside another.
@@ -134,6 +180,11 @@ impl Archive {
         }
         Ok(())
     }
+}
+
+/// A file's entries but for these, which are in order.
+fn without(file: &[u8], gone: &[(MatchId, Version)]) -> Tail {
+    Tail::of(file, |it: &Entry| gone.binary_search(&(it.key.id, it.version)).is_err())
 }
 
 /// What the object is, if it is a status.

@@ -3,6 +3,7 @@
 //! Now and then it is also [compared](super::comparison) with a listing of the store.
 
 use super::{Manifest, indexers};
+use crate::layout::MANIFEST;
 use crate::store::Horizon;
 use crate::{Archive, Cell, PAGE_EVENTS, Result};
 use futures_util::future::try_join_all;
@@ -12,13 +13,14 @@ use ironfield_protocol::frame;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-const MANIFEST: &str = "manifest";
+/// The file that says when the saved manifest last had the whole feed.
+const FOLLOWED: &str = "followed";
 
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 const SAVE_EVERY: Duration = Duration::from_secs(600);
 
 /// The index must not be further behind than the feed is kept.
-const COMPARED_EVERY_S: u64 = 7 * DAY_S;
+const BEHIND_S_MAX: u64 = 7 * DAY_S;
 const DAY_S: u64 = 24 * 3600;
 
 /// A comparison that fails is repeated after the first of these, which doubles up to the second.
@@ -43,9 +45,10 @@ struct Upkeep {
     held_up_since: Option<Instant>,
     compare_from: Instant,
     retry_after: Duration,
-    /// The store has no match from before this time.
-    horizon: u64,
     horizon_read_at: Option<Instant>,
+    /// The horizon up to which expired entries have been dropped.
+    pruned_to: u64,
+    followed_unix_s: u64,
 }
 
 impl Upkeep {
@@ -57,8 +60,9 @@ impl Upkeep {
             held_up_since: None,
             compare_from,
             retry_after,
-            horizon: 0,
             horizon_read_at: None,
+            pruned_to: 0,
+            followed_unix_s: 0,
         }
     }
 }
@@ -104,6 +108,8 @@ impl Archive {
         if !upkeep.is_loaded {
             let file = self.store.read_index_file(MANIFEST).await?;
             let manifest = file.and_then(|it| frame::decode(&it).ok()).unwrap_or_default();
+            let file = self.store.read_index_file(FOLLOWED).await?;
+            upkeep.followed_unix_s = file.and_then(|it| frame::decode(&it).ok()).unwrap_or(0);
             (self.index.state().manifest, upkeep.is_loaded) = (manifest, true);
         }
         let before = self.index_size();
@@ -131,7 +137,20 @@ impl Archive {
             let is_saved = self.save_manifest().await.is_ok();
             upkeep.unsaved_since = (!is_saved).then(Instant::now);
         }
+        let now = self.latest_unix_s();
+        if is_whole && self.whole_at(upkeep).abs_diff(now) > DAY_S {
+            let mut file = Vec::new();
+            frame::put_value(&mut file, &now);
+            self.save_manifest().await?;
+            self.store.write_index_file(FOLLOWED, &file).await?;
+            upkeep.followed_unix_s = now;
+        }
         added
+    }
+
+    /// When the saved manifest was last known to have the whole feed.
+    fn whole_at(&self, upkeep: &Upkeep) -> u64 {
+        upkeep.followed_unix_s.max(self.index.state().manifest.compared_unix_s)
     }
 
     /// How many files it has, and how many bytes besides.
@@ -142,13 +161,14 @@ impl Archive {
 
     fn is_comparison_due(&self, cell: &impl Cell, upkeep: &Upkeep) -> bool {
         let (now, present) = (self.latest_unix_s(), (cell.inherited(), self.identity.moves()));
+        let is_behind = self.whole_at(upkeep).abs_diff(now) > BEHIND_S_MAX;
         let state = self.index.state();
-        let Manifest { files, tail, compared_unix_s, compared_with, .. } = &state.manifest;
-        let mut oldest = files.iter().map(|it| it.oldest).chain(tail.oldest());
-        // Players' ids must not long outlast their matches.
-        let has_expired_entries = oldest.any(|it| it.unix_s + DAY_S < upkeep.horizon);
-        let every_s = if has_expired_entries { DAY_S } else { COMPARED_EVERY_S };
-        state.is_doubted || *compared_with != present || compared_unix_s.abs_diff(now) > every_s
+        let Manifest { files, compared_unix_s, compared_with, .. } = &state.manifest;
+        // Only a comparison finds what an operator has added or deleted by hand. Its cost grows with the index, and so
+        // does its period, which keeps it at about one file's matches a day.
+        let every_s = BEHIND_S_MAX.max(files.len() as u64 * DAY_S);
+        let is_old = compared_unix_s.abs_diff(now) > every_s || *compared_unix_s == 0;
+        state.is_doubted || *compared_with != present || is_behind || is_old
     }
 
     async fn try_comparison(&self, cell: &impl Cell, upkeep: &mut Upkeep) {
@@ -233,12 +253,16 @@ impl Archive {
         let horizons =
             self.cells(cell).into_iter().map(|it| self.store.horizon(Horizon::Swept, it));
         let Ok(horizons) = try_join_all(horizons).await else { return };
-        upkeep.horizon = horizons.into_iter().min().flatten().unwrap_or(0);
+        let horizon = horizons.into_iter().min().flatten().unwrap_or(0);
         // A file is younger than its matches.
-        let is_due = |it: &IndexFile| it.written_unix_s.max(it.newest.unix_s) < upkeep.horizon;
+        let is_due = |it: &IndexFile| it.written_unix_s.max(it.newest.unix_s) < horizon;
         let files = self.index.state().manifest.files.clone();
         for file in files.into_iter().filter(is_due) {
             self.drop_file(file).await;
+        }
+        // Players' ids must not long outlast their matches.
+        if horizon >= upkeep.pruned_to + DAY_S && self.drop_expired_entries(horizon).await.is_ok() {
+            (upkeep.pruned_to, upkeep.unsaved_since) = (horizon, Some(Instant::now()));
         }
     }
 

@@ -25,9 +25,8 @@ impl Store {
     }
 
     pub(crate) async fn write_index_file(&self, name: &str, contents: &[u8]) -> Result<()> {
-        self.ensure_in_place().await?;
         let file = streaming::whole(checksum::with_trailer([MAGIC, contents].concat())).await?;
-        self.bucket()?.replace(&self.index_path(name).into(), file).await
+        self.write_file(self.index_path(name), file).await
     }
 
     /// The numbers of the index's files, whether or not its manifest lists them.

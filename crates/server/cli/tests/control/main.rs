@@ -17,6 +17,7 @@ mod defaults;
 mod descriptors;
 mod desyncs;
 mod etcd_access;
+mod export;
 mod feed_gaps;
 mod fixture;
 mod floods;

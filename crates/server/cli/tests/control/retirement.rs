@@ -47,7 +47,7 @@ fn close(lab: &Lab) {
     });
 }
 
-fn close_and_stop(lab: &mut Lab) {
+pub fn close_and_stop(lab: &mut Lab) {
     close(lab);
     LEAVING.into_iter().for_each(|id| lab.kill(id));
 }

@@ -153,6 +153,60 @@ fn a_cell_that_has_outlived_every_retention_answers_as_before_beside_a_dead_host
 }
 
 #[test]
+fn a_sweep_reads_only_the_days_that_have_expired_and_the_store_is_listed_once_in_a_retention() {
+    let (lab, _s3) = ageing_cell("--retention-days=30");
+    let store = lab.path("s3/bucket");
+    let (mut day, plan) = (0, store.join("expiry/replays/0"));
+    // Lets days pass, until one before `limit` on which this holds. A host sweeps at least once in each.
+    let mut pass_days = |limit: i64, what: &str, holds: &dyn Fn() -> bool| {
+        while !holds() {
+            day += 1;
+            assert!(day < limit, "{what}");
+            begin_day(&lab, day);
+            archive_a_match(&lab, &format!("day-{day}"));
+        }
+        day
+    };
+    let first = archive_a_match(&lab, "first");
+    pass_days(10, "no plan is made", &|| plan.join("progress").exists());
+    // Only a listing could find this.
+    let stray = store.join("replays/0/stray");
+    fs::File::create(&stray).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    let days = std::cell::Cell::new(0);
+    pass_days(30, "", &|| days.replace(days.get() + 1) == 5);
+    assert!(stray.exists(), "a routine sweep has listed the store");
+
+    // This plan has the first match, and lasts until well after that has expired.
+    fs::remove_dir_all(&plan).unwrap();
+    pass_days(25, "a lost plan is not made again", &|| plan.join("progress").exists());
+    assert!(!stray.exists());
+    fs::File::create(&stray).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    let gone_on =
+        pass_days(40, "a match outlasts its retention", &|| files_of(&store, first).is_empty());
+    assert!(gone_on >= 30 && stray.exists(), "it went on day {gone_on}");
+    pass_days(65, "the store is never listed again", &|| !stray.exists());
+}
+
+#[test]
+fn the_index_keeps_no_player_of_an_expired_match_though_it_has_younger_ones_in_the_same_file() {
+    let (lab, _s3) = ageing_cell("--retention-days=2");
+    let (api, index) = (lab.api(1), lab.path("s3/bucket/index"));
+    archive_a_match(&lab, "oldest");
+    assert_eq!(labels(&api, "label=oldest").len(), 1);
+    // On the seventh day it would be compared with the store.
+    for half_day in 1..14 {
+        let file = fs::File::options().write(true).open(lab.path("seconds-ahead")).unwrap();
+        file.write_all_at(&(half_day * 12 * 3600_i64).to_ne_bytes(), 0).unwrap();
+        (1..=3).for_each(|host| lab.await_members(host, 3));
+        archive_a_match(&lab, &format!("younger-{half_day}"));
+        assert!(!labels(&api, "label=younger").is_empty());
+    }
+    until("it has left the index", || {
+        (mentions(&index, "younger") && !mentions(&index, "oldest")).then_some(())
+    });
+}
+
+#[test]
 fn a_matchs_snapshots_and_forks_are_kept_for_as_long_as_it_is() {
     let lab = Lab::new(false).with_cell(&format!("{HASTY} --retention-days=0.00003"));
     let api = lab.api(1);

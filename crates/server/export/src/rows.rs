@@ -1,0 +1,77 @@
+//! Turns a page of the feed into rows.
+
+use anyhow::{Context, Result};
+use ironfield_core_search::{Key, players_of};
+use ironfield_protocol::api::FeedEvent;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub struct Rows {
+    pub matches: Vec<Match>,
+    pub divergences: Vec<Value>,
+    pub seals: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Match {
+    id: String,
+    ended_unix_s: u64,
+    label: String,
+    cut_off_turns: Option<u32>,
+    players: BTreeSet<String>,
+    status: Value,
+}
+
+impl Match {
+    /// The greater of two versions of a match prevails.
+    fn rank(&self) -> u64 {
+        self.cut_off_turns.map_or(u64::MAX, u64::from)
+    }
+}
+
+impl Rows {
+    /// It fails on an event that it does not know, since the cursor must not pass that.
+    pub fn of(events: Vec<Value>) -> Result<Rows> {
+        let (mut rows, mut matches) = (Rows::default(), BTreeMap::<_, Match>::new());
+        for mut event in events {
+            replace_nuls(&mut event);
+            let known = FeedEvent::deserialize(&event);
+            match known.context("the feed has an event of a later release: upgrade this program")? {
+                FeedEvent::Result { status } | FeedEvent::CutOff { status } => {
+                    let row = Match {
+                        id: status.id.to_string(),
+                        ended_unix_s: Key::of(&status).unix_s,
+                        cut_off_turns: status.cut_off.as_ref().map(|it| it.turns),
+                        players: players_of(&status).map(String::from).collect(),
+                        label: status.label,
+                        status: event["status"].take(),
+                    };
+                    if matches.get(&status.id).is_none_or(|it| it.rank() < row.rank()) {
+                        matches.insert(status.id, row);
+                    }
+                }
+                FeedEvent::Divergence { match_id, divergence, .. } => {
+                    rows.divergences.push(json!({
+                        "match_id": match_id,
+                        "turn": divergence.turn,
+                        "divergence": event["divergence"].take(),
+                    }))
+                }
+                FeedEvent::Sealed { id_prefix, .. } => rows.seals.push(id_prefix),
+            }
+        }
+        Ok(Rows { matches: matches.into_values().collect(), ..rows })
+    }
+}
+
+/// PostgreSQL stores no text with U+0000, and one such label would stop a cell's export. It becomes U+2400, its symbol.
+fn replace_nuls(value: &mut Value) {
+    match value {
+        Value::String(text) if text.contains('\0') => *text = text.replace('\0', "\u{2400}"),
+        Value::Array(items) => items.iter_mut().for_each(replace_nuls),
+        Value::Object(members) => members.values_mut().for_each(replace_nuls),
+        _ => {}
+    }
+}
