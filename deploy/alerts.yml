@@ -167,9 +167,10 @@ groups:
 
   - name: ironfield-tickets
     rules:
+      # A cell replaces a dead node by itself, and removes it after 15 minutes.
       - alert: IronfieldNodeDown
         expr: up{job="ironfield"} == 0
-        for: 1m
+        for: 20m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} does not answer" }
 

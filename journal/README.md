@@ -41,6 +41,7 @@ before the first release.
 | [identity](identity.md) | Directories, connections and calls say whose they are, and an id has one process. |
 | [kubernetes](kubernetes.md) | A hook, and not readiness, holds back a restart that would stop matches. |
 | [etcd-login](etcd-login.md) | Nodes speak gRPC to etcd, with no generated client. |
+| [dead-machines](dead-machines.md) | A cell removes a silent host, gives new ones their ids, and gives data up only for a machine that is destroyed. |
 | [decommission](decommission.md) | The cell itself removes a host that is to leave, and its id can be used again. |
 | [admission](admission.md) | A cell takes only what it could carry with one machine gone. |
 | [zones](zones.md) | A zone is lost like one machine, and may return on blank disks. |

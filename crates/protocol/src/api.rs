@@ -520,6 +520,30 @@ pub struct NodeVersion {
     pub format_in_use: Format,
 }
 
+/// The body of `POST /v1/nodes/join`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct JoinRequest {
+    /// Whether the node is a host, and not a gateway.
+    pub is_host: bool,
+}
+
+/// What a new node needs in order to start in a cell.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Joined {
+    /// The node's id, which no other node has.
+    pub id: NodeId,
+    pub cell: CellId,
+    /// The cell's region, if it has one.
+    pub region: Option<String>,
+    /// The URL of the cell's archive.
+    pub archive: String,
+    /// How long the cell keeps replays, in milliseconds, unless that is for ever.
+    pub retention_ms: Option<u64>,
+    /// The endpoints of the cluster's etcd, if it has one.
+    pub etcd: Vec<String>,
+}
+
 /// Whether a node can serve.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]

@@ -67,6 +67,11 @@ impl Inquiry {
 
     fn obstacle(&self) -> Option<String> {
         let is_serving = self.evidence.report_of(self.id).is_some_and(|it| !it.is_leaving);
+        let is_destroyed =
+            self.evidence.cores().any(|(_, core)| core.departures.destroyed.contains(&self.id));
+        if is_destroyed && !self.would_three_stay() {
+            return Some("fewer than three hosts would stay; add one".into());
+        }
         self.objection()
             .or_else(|| drain::objection(&self.evidence, self.id).filter(|_| is_serving))
     }

@@ -9,6 +9,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 pub mod admission;
+pub mod dead_hosts;
 pub mod decommission;
 pub mod drain;
 pub mod edge_list;

@@ -537,6 +537,8 @@ impl Cell {
                 rooms_led,
                 rooms_held,
                 groups_recovering,
+                silent_for: now - peer.heard,
+                is_stranger: !peer.ever_heard,
             }
         };
         self.hosts().map(view).collect()

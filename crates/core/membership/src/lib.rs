@@ -10,6 +10,7 @@
 pub mod cell_record;
 mod cells;
 pub mod entry;
+pub mod ids;
 pub mod listing;
 pub mod load;
 pub mod machines;

@@ -40,6 +40,11 @@ impl Admin {
             waited += STEP_EVERY;
             let Ok(own) = self.overview().await else { continue };
             if is_due_to_act(&own, self.info.id, waited) {
+                if own.departures.destroyed.iter().any(|it| own.departures.requested.contains(it))
+                    && let Err(error) = self.seal_after_destruction().await
+                {
+                    tracing::info!(%error, "cannot seal a group yet");
+                }
                 let leaving = own.departures.requested.iter().chain(&own.departures.removed);
                 let members = leaving.filter(|&&host| self.own_host(host).is_some());
                 let outcomes = join_all(members.map(|&host| advance(self, host))).await;

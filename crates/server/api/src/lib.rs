@@ -35,6 +35,7 @@ mod unkept;
 mod unsent;
 
 pub use audit::{AUDIT_TARGET, AuditWriter};
+pub use ironfield_core_control::dead_hosts::REMOVE_AFTER;
 pub use ironfield_core_control::health::problem::{Problem, ProblemName};
 pub use ironfield_server_cell::cores::CoreShare;
 pub use ironfield_server_cell::telemetry::recorder::Metrics;
@@ -47,6 +48,7 @@ pub use node::Node;
 pub use scopes::forbidden;
 
 use audit::Audit;
+use ironfield_protocol::api::Joined;
 use ironfield_server_admin::admin::Admin;
 use ironfield_server_cell::monitor::CellMonitor;
 use ironfield_server_host::ArchiveJob;
@@ -71,6 +73,10 @@ pub struct Config {
 pub struct HostConfig {
     /// How long a node may be silent before the cell does without it.
     pub replace_after: Duration,
+    /// How long a host may be silent before the cell removes it.
+    pub remove_after: Duration,
+    /// The archive, retention and etcd that a node which joins is told of.
+    pub cell_settings: Joined,
     /// How long an ended match stays on its replicas.
     pub linger: Duration,
     pub archive_jobs: mpsc::Receiver<ArchiveJob>,
@@ -93,13 +99,14 @@ pub fn start_in_memory(config: Config) -> axum::Router {
 
 fn start_layers(config: Config, audit: Audit) -> Arc<Node> {
     let Config { process, metrics, admits_all, cores, host } = config;
-    let (replace_after, linger) =
-        host.as_ref().map(|it| (it.replace_after, it.linger)).unwrap_or_default();
+    let (replace_after, remove_after, linger) =
+        host.as_ref().map(|it| (it.replace_after, it.remove_after, it.linger)).unwrap_or_default();
+    let cell_settings = host.as_ref().map(|it| it.cell_settings.clone()).unwrap_or_default();
 
     let peers = Arc::new(Peers::new(process));
     let cell = Arc::new(CellMonitor::new(peers.clone(), metrics, admits_all, cores));
     let matches = Arc::new(Matches::new(cell.clone(), linger));
-    let admin = Arc::new(Admin { matches: matches.clone() });
+    let admin = Arc::new(Admin { matches: matches.clone(), cell_settings });
     let node = Arc::new(Node {
         admin: admin.clone(),
         audit,
@@ -111,7 +118,7 @@ fn start_layers(config: Config, audit: Audit) -> Arc<Node> {
     ironfield_server_rpc::start(&peers);
     ironfield_server_cell::start(&cell, replace_after);
     ironfield_server_matches::start(&matches, host.map(|it| it.archive_jobs));
-    ironfield_server_admin::start(&admin);
+    ironfield_server_admin::start(&admin, remove_after);
     if peers.host.is_some() {
         spawn(&node, async |node| node.await_catching_up().await);
     }

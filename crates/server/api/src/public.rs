@@ -17,6 +17,7 @@ use ironfield_protocol::{CellId, GroupId, MatchId, MatchSpec, NodeId};
 use ironfield_server_admin::acceptance::ReadLoss;
 use ironfield_server_admin::commands::AdminCommand;
 use ironfield_server_admin::decommission::ReadProgress;
+use ironfield_server_admin::joining::Join;
 use ironfield_server_admin::versions::ReadVersion;
 use ironfield_server_cell::cluster::Scrape;
 use ironfield_server_cell::health::CheckHealth;
@@ -103,6 +104,8 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(Operator, "/v1/cells/{id}/close", delete(reopen_cell))
         .add(Operator, "/v1/cells/{id}/retire", post(retire_cell))
         .add(Operator, "/v1/nodes", post(add_node))
+        .add(Operator, "/v1/nodes/join", post(join))
+        .add(Operator, "/v1/nodes/{id}/destroyed", post(destroyed))
         .add(Operator, "/v1/nodes/{id}", delete(on_process(AdminCommand::Remove)))
         .add(Operator, "/v1/nodes/{id}/decommission", post(decommission))
         .add(Operator, "/v1/nodes/{id}/drain", post(on_process(AdminCommand::Drain)))
@@ -479,6 +482,22 @@ async fn decommission_progress(
     Query(cell): Query<InCell>,
 ) -> Result<Reply<Decommission>> {
     node.call_cell(cell.or_own(&node), &ReadProgress(id)).await.map(Reply)
+}
+
+async fn destroyed(
+    State(node): Shared,
+    Id(id): Id<NodeId>,
+    Query(cell): Query<InCell>,
+) -> Result<Reply<Decommission>> {
+    node.note_destroyed(cell.or_own(&node), id).await.map(Reply)
+}
+
+async fn join(
+    State(node): Shared,
+    Query(cell): Query<InCell>,
+    Json(JoinRequest { is_host }): Json<JoinRequest>,
+) -> Result<Reply<Joined>> {
+    node.call_cell(cell.or_own(&node), &Join { is_host }).await.map(Reply)
 }
 
 async fn add_node(

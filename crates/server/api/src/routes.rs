@@ -155,6 +155,8 @@ fn rpcs() -> Vec<Route> {
         route::<matches::search::rpcs::SearchCell>(),
         route::<matches::search::rpcs::SearchReplicas>(),
         route::<matches::search::rpcs::SearchStore>(),
+        route::<admin::dead_hosts::Destroyed>(),
+        route::<admin::joining::Join>(),
         transfer::<matches::archive::peers::KeepAside>(),
         transfer::<matches::replays::Assemble>(),
         transfer::<matches::replays::Download>(),

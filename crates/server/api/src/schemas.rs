@@ -33,13 +33,13 @@ fn schemas() -> Map<String, Value> {
         .with_transform(RecursiveTransform(type_tuples));
     let no_default = RecursiveTransform(|schema: &mut Schema| _ = schema.remove("default"));
     let mut all = schemas! { settings.clone().for_serialize().with_transform(no_default);
-        Assigned Cells Cluster Created Decommission DivergenceReport FeedPage Forks InputSaved Key MatchPage Passes
+        Assigned Cells Cluster Created Decommission DivergenceReport FeedPage Forks InputSaved Joined Key MatchPage Passes
         Problem Reissued SearchPage TimelineReport
     };
     // A type that goes both ways is described as a request has it, where its fields may be left out.
     all.extend(schemas! { settings.for_deserialize();
-        AddNode AssignRequest BroadcastRequest CreateMatch EndPauseRequest ForkRequest InputRequest PassRequest
-        PauseRequest ReissueRequest RemoveRequest
+        AddNode AssignRequest BroadcastRequest CreateMatch EndPauseRequest ForkRequest InputRequest JoinRequest
+        PassRequest PauseRequest ReissueRequest RemoveRequest
     });
     inline_enums(all)
 }

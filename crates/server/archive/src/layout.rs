@@ -22,6 +22,7 @@
 //! ```
 
 use crate::{Attachment, Name};
+use ironfield_core_membership::ids::Kind;
 use ironfield_protocol::api::Relative;
 use ironfield_protocol::{CellId, FoundingId, GroupId, NodeId};
 
@@ -108,6 +109,14 @@ pub fn mark_path(cell: CellId) -> String {
 
 pub fn check_ins_path(cell: CellId) -> String {
     format!("{CELLS}/{cell}/hosts")
+}
+
+pub fn id_claims_path(cell: CellId, kind: Kind) -> String {
+    let kind = match kind {
+        Kind::Host => "hosts",
+        Kind::Gateway => "gateways",
+    };
+    format!("{CELLS}/{cell}/ids/{kind}")
 }
 
 pub fn horizon_path(cell: CellId) -> String {

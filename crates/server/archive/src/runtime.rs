@@ -22,6 +22,10 @@ pub fn allow_blocking() {
     MAY_BLOCK.set(true);
 }
 
+pub(crate) fn may_block() -> bool {
+    MAY_BLOCK.get()
+}
+
 /// Runs the future that `start` makes on the calling thread, but has `runtime` drive its sockets and tasks. A connection
 /// that a thread of low priority opens would otherwise hold up every later request that shares it.
 pub async fn on_runtime<F: Future>(runtime: &Handle, start: impl FnOnce() -> F) -> F::Output {

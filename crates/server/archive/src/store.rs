@@ -3,6 +3,7 @@
 mod check_ins;
 mod feed;
 mod horizon;
+mod ids;
 mod index;
 mod marks;
 mod shared_check;
@@ -136,7 +137,12 @@ impl Store {
         else {
             return Ok(Lookup::Absent);
         };
-        let (len, chunks) = (found.meta.size, found.into_stream().map_err(std::io::Error::from));
+        let len = found.meta.size;
+        // A simulation has no other thread that could wait for the stream.
+        if crate::runtime::may_block() {
+            return Ok(Outline::of_stored(name, std::io::Cursor::new(found.bytes().await?), len)?);
+        }
+        let chunks = found.into_stream().map_err(std::io::Error::from);
         let waiter = streaming::Waiter::default();
         let file = waiter.guard(SyncIoBridge::new(StreamReader::new(chunks)));
         let outline = crate::blocking(move || Outline::of_stored(name, file, len)).await?;

@@ -1,6 +1,7 @@
 //! `ironfield admin`: most commands are one request, and print the cell's health afterwards.
 
 mod decommission;
+mod destroyed;
 mod drain;
 mod outcome;
 
@@ -8,7 +9,7 @@ mod cells;
 
 use crate::remote::Remote;
 use anyhow::{Context, Result, ensure};
-use ironfield_protocol::api::{AddNode, Cluster};
+use ironfield_protocol::api::{AddNode, Cluster, NodeStatus};
 use ironfield_protocol::{CellId, GroupId, NodeId};
 use ironfield_server_api::{Client, Problem, ProblemName};
 use ironfield_server_membership::{machines, zones};
@@ -55,14 +56,29 @@ enum Command {
     /// Move a node's leaderships and clients elsewhere, until it is restarted. Refused if stopping
     /// it would cost a group its majority
     Drain {
-        node: NodeId,
+        /// The node's id, or `self` for the one at --url
+        node: Named,
         /// Wait until the cell can do without the node, for as long as that takes
         #[arg(long)]
         wait: bool,
     },
     /// Take a host out of its cell for good: give it up, wait until it has handed everything over, drain it
     /// and remove it. Its process then exits. Safe to repeat and to interrupt, since the cell finishes by itself
-    Decommission { host: NodeId },
+    Decommission {
+        /// The host's id, or `self` for the one at --url
+        host: Named,
+    },
+    /// Say that a machine is destroyed, with its disk, once your cloud has confirmed that. The cell accepts the loss,
+    /// cuts off the matches that have lost two such disks, and removes the machine's nodes. Refused while any host hears
+    /// the machine. Safe to repeat and to interrupt, since the cell finishes by itself
+    Destroyed {
+        /// The ids of the nodes whose machines are destroyed
+        #[arg(required_unless_present = "machine")]
+        nodes: Vec<NodeId>,
+        /// A destroyed machine, by the name that its nodes were given with --machine; may be repeated
+        #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+        machine: Vec<String>,
+    },
     /// Rebuild a host's replicas on other hosts now, without waiting for it to come back
     GiveUp {
         host: NodeId,
@@ -117,6 +133,33 @@ enum Command {
     },
 }
 
+/// A node, as a command names it. One that was given its id by the cell has hooks that do not know it.
+#[derive(Clone, Copy)]
+enum Named {
+    Id(NodeId),
+    Asked,
+}
+
+impl std::str::FromStr for Named {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Named, Self::Err> {
+        match text {
+            "self" => Ok(Named::Asked),
+            _ => text.parse().map(Named::Id).map_err(|_| "expected a node's id, or `self`"),
+        }
+    }
+}
+
+impl Named {
+    async fn id(self, client: &Client) -> Result<NodeId> {
+        match self {
+            Named::Id(id) => Ok(id),
+            Named::Asked => Ok(client.get::<NodeStatus>("/v1/node").await?.info.id),
+        }
+    }
+}
+
 pub async fn run(args: Args) -> Result<ExitCode> {
     let client = args.remote.client()?;
     let on =
@@ -129,18 +172,25 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             client.request(Method::POST, "/v1/nodes").json(&AddNode { api: api.to_string() })
         }
         Command::Drain { node, wait: true } => {
-            drain::when_safe(&client, args.cell, *node).await?;
+            drain::when_safe(&client, args.cell, node.id(&client).await?).await?;
             client.request(Method::GET, "/v1/cluster")
         }
-        Command::Drain { node, wait: false } => on(Method::POST, node, "/drain"),
+        Command::Drain { node, wait: false } => {
+            on(Method::POST, &node.id(&client).await?, "/drain")
+        }
         Command::Decommission { host } => {
-            let done = decommission::run(client, args.cell, *host).await?;
+            let host = host.id(&client).await?;
+            let done = decommission::run(client, args.cell, host).await?;
             match args.json {
                 true => println!("{}", serde_json::to_string_pretty(&done)?),
                 false => {
                     println!("Host {host} is removed. Its id can be used again, on an empty disk.")
                 }
             }
+            return Ok(ExitCode::SUCCESS);
+        }
+        Command::Destroyed { nodes, machine } => {
+            destroyed::run(&client, args.cell, nodes, machine, args.json).await?;
             return Ok(ExitCode::SUCCESS);
         }
         Command::GiveUp { host, undo: false } => on(Method::POST, host, "/give-up"),

@@ -74,8 +74,8 @@ fn run() -> Result<ExitCode> {
     match Command::parse_from(arguments) {
         #[cfg(feature = "bots")]
         Command::Dev(args) => runtime()?.block_on(dev::run(args)),
-        Command::Host(host) => server::run(&host.node, Some(&host.host)),
-        Command::Gateway(node) => server::run(&node, None),
+        Command::Host(host) => server::run(host.node, Some(host.host)),
+        Command::Gateway(node) => server::run(*node, None),
         Command::Store(args) => store::run(args),
         Command::Keys(command) => keys::run(command),
         Command::Archive(command) => runtime()?.block_on(archive::run(command)),

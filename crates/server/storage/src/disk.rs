@@ -172,7 +172,7 @@ impl Disk {
 
     /// Puts `bytes` at `path` atomically and durably. After a crash the file has either all of them
     /// or its old content.
-    pub(crate) fn replace(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+    pub fn replace(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
         // The draft gets a random name, since two threads may be saving the same file.
         let draft = path.with_extension(format!("{:016x}.{DRAFT}", random()?));
         let written = self.open(&draft).and_then(|file| {

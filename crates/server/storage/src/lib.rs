@@ -22,5 +22,5 @@ pub use blob::{Blob, BlobReader, BlobWriter};
 pub use data_dir::{DataDir, OpenError};
 pub use disk::{Disk, Switches, is_shortage};
 pub use format_file::check_format;
-pub use owner::check_owner;
+pub use owner::{check_owner, read_owner};
 pub use source::Source;

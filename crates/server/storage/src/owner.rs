@@ -31,12 +31,17 @@ fn decode(bytes: &[u8]) -> Option<Identity> {
     (encode(owner) == text).then_some(owner)
 }
 
+/// The owner of a directory, or `None` if the directory is new or the file is damaged.
+pub fn read_owner(root: &Path) -> Result<Option<Identity>, OpenError> {
+    let bytes = read_if_there(&root.join(NAME)).map_err(|why| OpenError::Io(root.into(), why))?;
+    Ok(bytes.as_deref().and_then(decode))
+}
+
 /// Refuses a directory that belongs to anybody but `opener`. It writes nothing.
 ///
 /// Returns the owner, or `None` if the directory is new or the file is damaged.
 pub fn check_owner(root: &Path, opener: Identity) -> Result<Option<Identity>, OpenError> {
-    let bytes = read_if_there(&root.join(NAME)).map_err(|why| OpenError::Io(root.into(), why))?;
-    let Some(owner) = bytes.as_deref().and_then(decode) else { return Ok(None) };
+    let Some(owner) = read_owner(root)? else { return Ok(None) };
     owner.check(opener).map_err(|mismatch| OpenError::OtherOwner(root.into(), mismatch))?;
     Ok(Some(owner))
 }

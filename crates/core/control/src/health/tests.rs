@@ -17,6 +17,8 @@ const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 /// Three hosts that share one group, which host 1 leads.
 fn sound_cell() -> Evidence {
     let host_view = |id| HostView {
+        silent_for: Default::default(),
+        is_stranger: false,
         id,
         health: Health::Up,
         heard: true,

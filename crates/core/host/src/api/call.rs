@@ -121,6 +121,9 @@ pub enum Call {
     NameEvidence(Needs<4>, Vec<String>),
     /// An `Inspect` that is in no hurry. It waits for the group's next turn instead of adding an entry to the log.
     Peek(Needs<4>, MatchId),
+    /// Accepts that host's loss, and records that its machine is destroyed. The caller sends this to every host, as it
+    /// does `AcceptLoss`. The answer is `Reply::Done`.
+    Destroyed(Needs<4>, NodeId),
 }
 
 /// A step in suspending or forking a match.
@@ -329,6 +332,9 @@ pub struct DeparturesView {
     /// For each of those, the names that its evidence will have in the archive, or none if they are not known.
     #[serde(default, with = "OptionalSince::<4>")]
     pub evidence_names: BTreeMap<NodeId, Vec<String>>,
+    /// The hosts whose machines are destroyed. Each is also in `requested` or in `removed`.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub destroyed: Vec<NodeId>,
 }
 
 /// One host, as another sees it.
@@ -353,6 +359,12 @@ pub struct HostView {
     pub rooms_led: u32,
     pub rooms_held: u32,
     pub groups_recovering: u32,
+    /// How long ago the reporting process last heard it, or else first learnt of it.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub silent_for: std::time::Duration,
+    /// Whether the reporting process has never heard it.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub is_stranger: bool,
 }
 
 /// Whether a host can be given work.

@@ -37,7 +37,7 @@ pub type OrderAnswers = BTreeMap<NodeId, Result<Reply, Refusal>>;
 impl OrderCase<'_> {
     /// Fails if no host may be told.
     pub fn check(&self) -> Result<(), OrderFailure> {
-        if let &Call::AcceptLoss(host) = self.bare_order()
+        if let &(Call::AcceptLoss(host) | Call::Destroyed(_, host)) = self.bare_order()
             && self.is_seen(host, |it| it.heard || it.deaf)
         {
             return Err(OrderFailure::Refused(format!("host {host} is not lost: it is running")));
@@ -127,6 +127,7 @@ impl OrderCase<'_> {
         match *self.bare_order() {
             Call::GiveUp { host, .. }
             | Call::AcceptLoss(host)
+            | Call::Destroyed(_, host)
             | Call::Decommission(host)
             | Call::Remove { host, .. } => Some(host),
             _ => None,

@@ -175,7 +175,8 @@ impl RemovalCase<'_> {
         current.flat_map(|core| &core.hosts).any(|it| it.id == host && it.vacated)
     }
 
-    fn version(&self, host: NodeId) -> u64 {
+    /// The version of the latest order about that host.
+    pub fn version(&self, host: NodeId) -> u64 {
         let versions = self.cores.values().flat_map(|core| &core.versions);
         versions.filter(|it| it.0 == host).map(|it| it.1).max().unwrap_or(0)
     }

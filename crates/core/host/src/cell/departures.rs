@@ -22,6 +22,9 @@ pub struct Departures {
     /// The names that the evidence will have in the archive, as of that version. There are none if they are too many.
     #[serde(default, with = "OptionalSince::<4>")]
     evidence_names: BTreeMap<NodeId, ((Incarnation, u64), Vec<String>)>,
+    /// The version of the verdict that accepted each host's loss because its machine is destroyed.
+    #[serde(default, with = "OptionalSince::<4>")]
+    destroyed: BTreeMap<NodeId, u64>,
 }
 
 /// The end of one disk's membership. The greater of two is the newer.
@@ -46,6 +49,18 @@ impl Departures {
     /// The hosts that the cell is to remove as soon as it can do without them.
     pub fn requested(&self) -> impl Iterator<Item = NodeId> {
         self.requests.iter().filter(|(_, (_, is_over))| !is_over).map(|(&host, _)| host)
+    }
+
+    pub fn note_destroyed(&mut self, host: NodeId, version: u64) {
+        keep_newer(&mut self.destroyed, [(host, version)]);
+    }
+
+    /// The hosts whose machines are destroyed. Any later verdict ends that, such as the one that follows when the id is heard.
+    pub fn destroyed(&self, decisions: &Decisions) -> impl Iterator<Item = NodeId> {
+        let stands = |&(&host, &version): &(&NodeId, &u64)| {
+            (decisions.version(host), decisions.verdict(host)) == (version, Verdict::Lost)
+        };
+        self.destroyed.iter().filter(move |it| stands(it)).map(|(&host, _)| host)
     }
 
     pub fn removal(&self, host: NodeId) -> Option<Removal> {
@@ -112,6 +127,7 @@ impl Departures {
     pub fn merge(&mut self, other: Departures) {
         keep_newer(&mut self.evidence, other.evidence);
         keep_newer(&mut self.evidence_names, other.evidence_names);
+        keep_newer(&mut self.destroyed, other.destroyed);
         keep_newer(&mut self.requests, other.requests);
         keep_newer(&mut self.removals, other.removals);
         keep_newer(&mut self.partings, other.partings);

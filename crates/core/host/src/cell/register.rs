@@ -7,7 +7,7 @@
 
 use crate::cell::admissions::Admissions;
 use crate::cell::ages::Ages;
-use crate::cell::decisions::Decisions;
+use crate::cell::decisions::{Decisions, Verdict};
 use crate::cell::departures::Departures;
 use crate::cell::incarnation::{Incarnation, Incarnations};
 use crate::cell::sealed_holdings::SealedHoldings;
@@ -77,6 +77,15 @@ impl Register {
     /// Whether the two are the registers of different cells, which must never be merged.
     pub fn is_foreign_to(&self, founding: Option<FoundingId>) -> bool {
         self.founding.zip(founding).is_some_and(|(ours, theirs)| ours != theirs)
+    }
+
+    /// Withdraws an accepted loss. If the host's machine was destroyed, this is its successor, which may serve at once.
+    pub fn on_heard(&mut self, host: NodeId) {
+        let is_destroyed = self.departures.destroyed(&self.decisions).any(|it| it == host);
+        if is_destroyed && !self.departures.is_removed(host) {
+            self.decisions.decide(host, Verdict::InService);
+        }
+        self.decisions.on_heard(host);
     }
 
     /// Adds what another copy of this cell's register knows.

@@ -60,6 +60,7 @@ impl Host {
             }
             Call::GiveUp { .. }
             | Call::AcceptLoss(_)
+            | Call::Destroyed(..)
             | Call::Decommission(..)
             | Call::Remove { .. }
             | Call::AcceptDamage(_)

@@ -9,6 +9,7 @@ use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::storage::doubt::Loss;
 use ironfield_protocol::NodeId;
+use std::collections::BTreeSet;
 
 impl Host {
     /// Whether this host has learnt that its disk is no longer one of the cell's. It then does nothing more,
@@ -104,8 +105,10 @@ impl Host {
     }
 
     pub(super) fn departures(&self) -> DeparturesView {
-        let Register { departures, ages, incarnations, sealed_holdings, .. } =
+        let Register { decisions, departures, ages, incarnations, sealed_holdings, .. } =
             &self.cx.cell.register;
+        let destroyed = || departures.destroyed(decisions);
+        let leaving = destroyed().filter(|&it| !departures.is_removed(it));
         let partners = |host| {
             let may_share = |&(other, _): &(NodeId, Incarnation)| {
                 other != host
@@ -116,7 +119,8 @@ impl Host {
         };
         let silent = self.cx.cell.others().filter(|&it| self.cx.cell.is_silent(self.cx.now, it));
         DeparturesView {
-            requested: departures.requested().collect(),
+            requested: Vec::from_iter(BTreeSet::from_iter(departures.requested().chain(leaving))),
+            destroyed: destroyed().collect(),
             removed: departures.removed().collect(),
             possible_partners: silent.filter(|_| self.is_admitted()).map(partners).collect(),
             needed_for_seals: sealed_holdings

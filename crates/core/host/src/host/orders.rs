@@ -16,7 +16,7 @@ impl Host {
             Call::GiveUp { host, given_up: true } => self.decide(host, Verdict::GivenUp, as_of),
             Call::GiveUp { host, given_up: false } => self.decide(host, Verdict::InService, as_of),
             Call::AcceptLoss(host) => self.decide(host, Verdict::Lost, as_of),
-
+            Call::Destroyed(_, host) => self.note_destroyed(host, as_of),
             Call::Decommission(host) => self.decommission(host, as_of),
             Call::Remove { host, was_lost, .. } => self.remove(host, was_lost, as_of.unwrap_or(0)),
             Call::AcceptDamage(group) => return self.accept_damage(id, group, as_of),
@@ -81,6 +81,20 @@ impl Host {
             cell.fence(host);
             cell.revoke_admissions();
         }
+        Ok(())
+    }
+
+    fn note_destroyed(&mut self, host: NodeId, as_of: Option<u64>) -> Result<(), Refusal> {
+        if let Err(refusal @ Refusal::Invalid(_)) = self.decide(host, Verdict::Lost, as_of) {
+            return Err(refusal);
+        }
+        let register = &mut self.cx.cell.register;
+        let version = register.decisions.version(host);
+        // The register may have brought this very order's verdict ahead of it.
+        if as_of.is_some_and(|it| it.saturating_add(1) < version) {
+            return Err(Refusal::Invalid(format!("a later order about host {host} came first")));
+        }
+        register.departures.note_destroyed(host, version);
         Ok(())
     }
 

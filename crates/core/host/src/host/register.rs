@@ -42,7 +42,7 @@ impl Host {
         }
         register.incarnations.merge([(from, sender.incarnation)]);
         register.first_heard.entry(from).or_insert(sender.incarnation);
-        register.decisions.on_heard(from);
+        register.on_heard(from);
         self.disk_checked_by.extend(matches!(message, PeerMessage::Register(_)).then_some(from));
         // A blank host may have passed over the last copy, while it could not tell which cell to join.
         if matches!(message, PeerMessage::Status(..)) && sender.founding < register.founding {

@@ -1,13 +1,13 @@
 //! A backend and an operator. Each answer that they get is checked against those that came before its request.
 
 use crate::network::{deliver, url_of};
-use crate::world::{World, any_host, ms};
+use crate::world::{World, ms};
 use axum::http::Request;
 use ironfield_protocol::api::{Cluster, Created, MatchStatus};
-use ironfield_protocol::{MatchId, NodeId};
+use ironfield_protocol::{GroupId, MatchId, NodeId};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -25,6 +25,11 @@ pub struct History {
     matches: BTreeMap<MatchId, Told>,
     keys: BTreeMap<u32, MatchId>,
     has_decommissioned: bool,
+    /// The groups of which two replicas were on machines that have been destroyed. Only they may lose anything.
+    pub doomed: BTreeSet<GroupId>,
+    pub destroyed: BTreeSet<NodeId>,
+    pub are_keys_doomed: bool,
+    pub ids_given: BTreeSet<NodeId>,
 }
 
 pub struct Answer {
@@ -40,7 +45,17 @@ impl Answer {
 
 /// Asks any host. The status is 0 if there is no answer.
 pub async fn ask(world: &World, line: &str, key: Option<u32>, body: Value) -> Answer {
-    let (host, (method, path)) = (any_host(), line.split_once(' ').unwrap());
+    ask_host(world, world.any_host(), line, key, body).await
+}
+
+pub async fn ask_host(
+    world: &World,
+    host: NodeId,
+    line: &str,
+    key: Option<u32>,
+    body: Value,
+) -> Answer {
+    let (method, path) = line.split_once(' ').unwrap();
     let mut request = Request::builder().method(method).uri(url_of(host) + path);
     request = request.header("authorization", format!("Bearer {}", world.keys.api_key()));
     request = key.into_iter().fold(request, |it, key| it.header("idempotency-key", key));
@@ -58,9 +73,9 @@ pub async fn ask(world: &World, line: &str, key: Option<u32>, body: Value) -> An
 }
 
 /// The clients run until the set is dropped.
-pub fn start(world: &World) -> JoinSet<()> {
+pub fn start(world: &World, has_operator: bool) -> JoinSet<()> {
     let mut clients = JoinSet::new();
-    for is_operator in [false, false, false, false, false, false, true] {
+    for is_operator in [false, false, false, false, false, false, has_operator] {
         let world = world.clone();
         clients.spawn(async move {
             loop {
@@ -124,12 +139,19 @@ async fn create(world: &World) {
     let key = fastrand::u32(..60);
     let spec = json!({ "seats": 3, "start_timeout_s": 0, "abandon_after_s": 3600 });
     let answer = ask(world, "POST /v1/matches", Some(key), json!({ "spec": spec })).await;
-    world.expect(matches!(answer.status, 0 | 201 | 503), || {
+    let first = world.lock().history.keys.get(&key).copied();
+    let is_sealed = answer.status == 409
+        && first.is_none_or(|it| is_doomed(world, it))
+        && !world.lock().history.doomed.is_empty();
+    world.expect(matches!(answer.status, 0 | 201 | 503) || is_sealed, || {
         format!("a create failed for good: {:?}", answer.body)
     });
     let Some(Created { status: MatchStatus { id, .. }, .. }) = answer.json() else { return };
     let first = *world.lock().history.keys.entry(key).or_insert(id);
-    world.expect(first == id, || format!("one key has made both {first} and {id}"));
+    let history_is_lost = world.lock().history.are_keys_doomed || is_doomed(world, first);
+    world.expect(first == id || history_is_lost, || {
+        format!("one key has made both {first} and {id}")
+    });
     world.lock().history.matches.entry(id).or_default();
 }
 
@@ -137,7 +159,9 @@ async fn inspect(world: &World, id: MatchId, before: Told) -> Answer {
     let answer = ask(world, &format!("GET /v1/matches/{id}"), None, Value::Null).await;
     if let Some(MatchStatus { room, replicas, cut_off, .. }) = answer.json() {
         let is_current = room.turns >= before.turns && room.phase.is_over() >= before.has_ended;
-        world.expect(is_current && cut_off.is_none(), || {
+        let is_sealed = cut_off.is_some() && is_doomed(world, id);
+        is_sealed.then(|| world.count("statuses of cut-offs"));
+        world.expect(is_current && cut_off.is_none() || is_sealed, || {
             format!("a stale status of {id}: {room:?}")
         });
         replicas.is_empty().then(|| world.count("archived statuses"));
@@ -149,6 +173,10 @@ async fn inspect(world: &World, id: MatchId, before: Told) -> Answer {
         told.is_archived |= is_archived;
     }
     answer
+}
+
+fn is_doomed(world: &World, id: MatchId) -> bool {
+    world.lock().history.doomed.contains(&id.group())
 }
 
 /// The archive also answers for an ended match whose leader is out of reach. That one still takes spectators.
@@ -168,7 +196,7 @@ async fn act_as_operator(world: &World) {
     };
     match (fastrand::u8(..40), down) {
         (0, _) => {
-            let line = format!("POST /v1/nodes/{}/decommission", any_host());
+            let line = format!("POST /v1/nodes/{}/decommission", world.any_host());
             let is_first = !std::mem::replace(&mut world.lock().history.has_decommissioned, true);
             if is_first {
                 ask(world, &line, None, Value::Null).await;
@@ -245,6 +273,8 @@ pub async fn check_every_match(world: &World) {
         while status == 0 {
             status = inspect(world, id, before).await.status;
         }
-        world.expect(status == 200, || format!("a calm cell answers {status} for {id}"));
+        world.expect(status == 200 || status == 409 && is_doomed(world, id), || {
+            format!("a calm cell answers {status} for {id}")
+        });
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::network::{Wire, url_of};
 use crate::store::Connection;
-use crate::world::{HOSTS, Run, World, ms};
+use crate::world::{Cell, Run, World, ms};
 use ironfield_core_host::{
     BatchNumber, Block, Done, Effect, Input, Job, Marker, Member, Recording, Restored, SegmentFile,
     SegmentId,
@@ -16,7 +16,7 @@ use ironfield_server_api::{Config, CoreShare, HostConfig, Metrics, Process};
 use ironfield_server_archive::{Archive, Blob, Home, Location, Store};
 use ironfield_server_host::{ArchiveJob, Detached};
 use ironfield_server_membership::{Membership, Registry};
-use ironfield_server_net::{Faults, Keys};
+use ironfield_server_net::Faults;
 use ironfield_server_rpc::surroundings::LocalEdge;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -54,7 +54,10 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn start(world: &World, run: Run, keys: &Keys, mut disk: Disk, now: Time) -> Host {
+    pub fn start(world: &World, cell: &Cell, run: Run, mut disk: Disk, now: Time) -> Host {
+        let keys = &world.keys;
+        let format_max =
+            if cell.old_builds.contains(&run.node) { Format::FLOOR } else { Format::NEWEST };
         // The tasks of the last run go on, cut off from everything, so they must not share its files.
         let files = tempfile::tempdir().unwrap();
         disk.files.take().inspect(|old| copy_folder(old.path(), files.path()));
@@ -62,14 +65,15 @@ impl Host {
             (run.node, ClusterId::default(), disk.files.insert(files).path().to_owned());
 
         let me = NodeInfo { machine: format!("machine-{id}"), ..seed(id) };
-        let membership = Membership::of_process(me, cluster, disk.founding, Format::NEWEST, false);
+        let membership = Membership::of_process(me, cluster, disk.founding, format_max, false);
         membership.restore(&data);
-        for peer in HOSTS.into_iter().filter(|&it| it != id) {
+        for peer in cell.addresses.iter().copied().filter(|&it| it != id) {
             membership.update(|view| view.add_seed(seed(peer)));
         }
 
         let config = ironfield_core_host::Config {
             cluster,
+            format_max,
             founding: disk.founding,
             rooms_per_group: 4,
             compact_every: ms(3000),
@@ -114,6 +118,8 @@ impl Host {
             cores: CoreShare { millicores: 4000, is_own: true },
             host: Some(HostConfig {
                 replace_after: REPLACE_AFTER,
+                remove_after: cell.remove_after,
+                cell_settings: Default::default(),
                 linger: LINGER,
                 archive_jobs: jobs,
             }),

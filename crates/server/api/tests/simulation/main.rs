@@ -8,6 +8,7 @@
 
 mod clients;
 mod host;
+mod machines;
 mod network;
 mod store;
 mod world;
@@ -30,14 +31,14 @@ fn simulate<T>(seed: u64, story: impl Future<Output = T>) -> T {
     runtime.enable_time().start_paused(true).build().unwrap().block_on(story)
 }
 
-#[test]
-fn no_seed_gets_a_wrong_answer_or_an_unsafe_removal() {
+/// Plays each seed, and checks that together they have met with all of the `expected`.
+fn sweep(play: impl AsyncFn() -> world::Outcome, expected: &[&str]) {
     if seeds().count() == 1 {
         tracing_subscriber::fmt().without_time().with_test_writer().init();
     }
     let (mut failures, mut tally) = (Vec::new(), world::Tally::new());
     for seed in seeds() {
-        let outcome = simulate(seed, world::play());
+        let outcome = simulate(seed, play());
         println!("seed {seed}: {:?}", outcome.tally);
         outcome
             .tally
@@ -48,16 +49,24 @@ fn no_seed_gets_a_wrong_answer_or_an_unsafe_removal() {
     println!("in all: {tally:#?}");
     assert!(failures.is_empty(), "{failures:#?}");
     if seeds().count() >= 8 {
-        for what in [
+        for what in expected {
+            assert!(tally.contains_key(what), "no seed had any {what}");
+        }
+    }
+}
+
+#[test]
+fn no_seed_gets_a_wrong_answer_or_an_unsafe_removal() {
+    sweep(
+        world::play,
+        &[
             "archived statuses",
             "calls repeated",
             "hosts removed",
             "removals refused",
             "health passed",
-        ] {
-            assert!(tally.contains_key(what), "no seed had any {what}");
-        }
-    }
+        ],
+    );
 }
 
 #[test]

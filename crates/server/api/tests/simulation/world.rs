@@ -47,8 +47,8 @@ pub struct Cell {
     /// These hosts reach each other and the store, but no other host.
     pub cut_off: BTreeSet<NodeId>,
     /// Each connection between cores, from the host that dialled it.
-    links: BTreeSet<(NodeId, NodeId)>,
-    exported: Vec<Vec<Block>>,
+    pub links: BTreeSet<(NodeId, NodeId)>,
+    pub exported: Vec<Vec<Block>>,
     pub objects: Arc<InMemory>,
     pub is_store_down: bool,
     /// Whether calls are being delayed, dropped and repeated.
@@ -56,7 +56,13 @@ pub struct Cell {
     /// How many times a host has stopped or started, or the partition has changed.
     pub changes: u64,
     pub history: History,
-    outcome: Outcome,
+    /// The hosts that clients ask, and that faults strike.
+    pub addresses: Vec<NodeId>,
+    /// How long the hosts wait before they remove a silent one.
+    pub remove_after: Duration,
+    /// The hosts that run the release before, which speaks format 3.
+    pub old_builds: BTreeSet<NodeId>,
+    pub outcome: Outcome,
 }
 
 impl Cell {
@@ -78,9 +84,10 @@ impl Cell {
 
     /// Closes the connections that have lost their path, and opens those that both ends' memberships admit.
     fn tend_links(&mut self, now: Time) {
-        for (from, to) in
-            HOSTS.into_iter().flat_map(|from| HOSTS.map(|to| (from, to))).filter(|it| it.0 != it.1)
-        {
+        let running =
+            self.hosts.keys().flat_map(|&from| self.hosts.keys().map(move |&to| (from, to)));
+        let pairs = BTreeSet::from_iter(running.filter(|it| it.0 != it.1));
+        for (from, to) in &pairs | &self.links {
             let dialler = self
                 .hosts
                 .get(&from)
@@ -170,17 +177,16 @@ impl World {
         }
     }
 
-    fn start(&self, node: NodeId) {
+    pub fn start(&self, node: NodeId) {
         let mut cell = self.lock();
         let Some(disk) = cell.stopped.remove(&node) else { return };
         self.note(format_args!("host {node} starts"));
         cell.changes += 1;
-        let host =
-            Host::start(self, Run { node, number: cell.changes }, &self.keys, disk, self.now());
+        let host = Host::start(self, &cell, Run { node, number: cell.changes }, disk, self.now());
         cell.hosts.insert(node, host);
     }
 
-    fn cut_off(&self, hosts: BTreeSet<NodeId>) {
+    pub fn cut_off(&self, hosts: BTreeSet<NodeId>) {
         self.note(format_args!("hosts {hosts:?} are cut off"));
         let mut cell = self.lock();
         (cell.cut_off, cell.changes) = (hosts, cell.changes + 1);
@@ -212,11 +218,11 @@ impl World {
     }
 
     /// Injects one fault at a time. Two of these run side by side, so faults overlap.
-    async fn inject_faults(&self) {
-        while self.began.elapsed() < STORM_LASTS {
+    pub async fn inject_faults(&self, until: Duration, longest_ms: u64) {
+        while self.began.elapsed() < until {
             sleep(ms(fastrand::u64(2000..20_000))).await;
             let (host, lasts) =
-                (any_host(), ms(fastrand::u64(..[2000, 20_000][fastrand::usize(..2)])));
+                (self.any_host(), ms(fastrand::u64(..[2000, longest_ms][fastrand::usize(..2)])));
             match fastrand::u8(..5) {
                 0..3 => {
                     self.note(format_args!("host {host} crashes"));
@@ -227,7 +233,9 @@ impl World {
                 }
                 3 => {
                     self.count("partitions");
-                    self.cut_off([host, if fastrand::bool() { host } else { any_host() }].into());
+                    self.cut_off(
+                        [host, if fastrand::bool() { host } else { self.any_host() }].into(),
+                    );
                     sleep(lasts).await;
                     self.cut_off([].into());
                 }
@@ -241,17 +249,30 @@ impl World {
             }
         }
     }
-}
 
-pub fn any_host() -> NodeId {
-    HOSTS[fastrand::usize(..HOSTS.len())]
+    pub fn any_host(&self) -> NodeId {
+        let addresses = &self.lock().addresses;
+        addresses[fastrand::usize(..addresses.len())]
+    }
+
+    /// The hosts refer back to the world, so they are dropped here.
+    pub fn finish(&self) -> Outcome {
+        std::mem::take(&mut *self.lock()).outcome
+    }
 }
 
 /// Returns a cell that passes `health`, and the folder of its keys.
 pub async fn start_cell(background: Handle) -> (World, TempDir) {
+    start(background, Cell { remove_after: ironfield_server_api::REMOVE_AFTER, ..Cell::default() })
+        .await
+}
+
+/// The same, with the settings in `cell`.
+pub async fn start(background: Handle, cell: Cell) -> (World, TempDir) {
+    let cell = Arc::new(Mutex::new(Cell { addresses: HOSTS.into(), ..cell }));
     let folder = tempfile::tempdir().unwrap();
     let keys = Keys::generate(folder.path(), &[]).unwrap();
-    let world = World { cell: Arc::default(), keys, background, began: Instant::now() };
+    let world = World { cell, keys, background, began: Instant::now() };
     for host in HOSTS {
         world.lock().stopped.insert(host, Disk::default());
         world.start(host);
@@ -265,13 +286,13 @@ pub async fn start_cell(background: Handle) -> (World, TempDir) {
 pub async fn play() -> Outcome {
     let (world, _keys) = start_cell(Handle::current()).await;
     world.lock().is_stormy = true;
-    let users = clients::start(&world);
-    tokio::join!(world.inject_faults(), world.inject_faults());
+    let users = clients::start(&world, true);
+    let faults = || world.inject_faults(STORM_LASTS, 20_000);
+    tokio::join!(faults(), faults());
     drop(users);
     world.lock().is_stormy = false;
 
     clients::await_health(&world).await;
     clients::check_every_match(&world).await;
-    // The hosts refer back to the world, so they are dropped here.
-    std::mem::take(&mut *world.lock()).outcome
+    world.finish()
 }

@@ -52,6 +52,14 @@ pub enum Listener {
 }
 
 impl AdvertiseArgs {
+    /// Stands in for `--advertise`, unless that was given.
+    pub fn default_to(&mut self, find: impl FnOnce() -> Result<IpAddr>) -> Result<()> {
+        if self.advertise.is_none() {
+            self.advertise = Some(find()?.to_string().parse().map_err(anyhow::Error::msg)?);
+        }
+        Ok(())
+    }
+
     /// Returns the `host:port` at which others reach the listener that is bound to `bound`.
     pub fn address(&self, listener: Listener, bound: SocketAddr) -> Result<String> {
         let for_clients = match listener {

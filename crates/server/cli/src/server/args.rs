@@ -22,8 +22,11 @@ pub struct NodeArgs {
     /// A TOML file with any of these settings, such as `rooms_per_group = 100`. Flags win
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
-    /// This node's id: above 0, and unique in the whole cluster
-    #[arg(long, value_parser = node_id)]
+    /// This node's id: above 0, below 1000000, and unique in the whole cluster [default: one that the cell of --join gives]
+    #[arg(long = "id", value_name = "ID", value_parser = node_id, required_unless_present = "join")]
+    pub given_id: Option<NodeId>,
+    /// The id that it runs with.
+    #[arg(skip)]
     pub id: NodeId,
     /// The directory made by `ironfield keys new`
     #[arg(long, value_name = "DIR")]
@@ -72,6 +75,10 @@ pub struct NodeArgs {
     #[arg(long, help_heading = "Listening")]
     pub plaintext: bool,
 
+    /// The API of a running cell, at any of its nodes; may be repeated. A new node gets its id there, and the
+    /// cell's number, region, archive and etcd
+    #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port, value_delimiter = ',', help_heading = "Cluster")]
+    pub join: Vec<String>,
     /// A host of this cell; repeat it. The list may include this node. One is enough to join
     /// by. For example, 2@10.0.0.2:7001@10.0.0.2:7000
     #[arg(long, value_name = "ID@PEER_ADDRESS@API", help_heading = "Cluster")]
@@ -198,6 +205,9 @@ pub struct ReplicaArgs {
     /// A host that is silent this long has its replicas made elsewhere [default: 60]
     #[arg(long, value_parser = seconds, help_heading = "Tuning")]
     pub replace_after_s: Option<Duration>,
+    /// A host that is silent this long is removed from its cell, if it has the last copy of nothing [default: 900]
+    #[arg(long, value_parser = seconds, help_heading = "Tuning")]
+    pub remove_after_s: Option<Duration>,
     /// How long turns stay in the shared log before they are compacted into segments [default: 30]
     #[arg(long, value_parser = seconds, help_heading = "Tuning")]
     pub compact_every_s: Option<Duration>,
@@ -248,8 +258,6 @@ impl FromStr for Peer {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Peer, String> {
-        let has_port =
-            |text: &str| text.rsplit_once(':').is_some_and(|(_, p)| p.parse::<u16>().is_ok());
         match text.split('@').collect::<Vec<_>>()[..] {
             [id, peer_address, api]
                 if (peer_address.is_empty() || has_port(peer_address)) && has_port(api) =>
@@ -263,6 +271,15 @@ impl FromStr for Peer {
             }
         }
     }
+}
+
+fn has_port(text: &str) -> bool {
+    text.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
+}
+
+fn host_and_port(text: &str) -> Result<String, String> {
+    let is_sound = has_port(text) && !text.contains(['/', '@']);
+    is_sound.then(|| text.into()).ok_or("expected a host and a port, such as 10.0.0.1:7000".into())
 }
 
 fn node_id(text: &str) -> Result<NodeId, String> {

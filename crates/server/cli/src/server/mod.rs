@@ -2,6 +2,7 @@
 
 mod advertise;
 mod args;
+mod joining;
 mod settings;
 mod shortage;
 
@@ -10,6 +11,7 @@ pub use args::{HostArgs, LogFormat, NodeArgs, address};
 use anyhow::{Context, Result};
 use args::ReplicaArgs;
 use ironfield_protocol::Identity;
+use ironfield_protocol::api::Joined;
 use ironfield_server_api::{AUDIT_TARGET, AuditWriter, Host, HostConfig, Metrics, Process};
 use ironfield_server_archive::{Archive, Home, Location, Store};
 use ironfield_server_edge::Addresses;
@@ -53,7 +55,7 @@ const REMOVED_FILE: &str = "removed";
 
 const LOG_LINES_QUEUED_MAX: usize = 4096;
 
-pub fn run(node: &NodeArgs, host: Option<&ReplicaArgs>) -> Result<ExitCode> {
+pub fn run(node: NodeArgs, host: Option<ReplicaArgs>) -> Result<ExitCode> {
     // Logs and segments hold live turns, which spectators may see only after a delay.
     // SAFETY: no pointer is passed.
     unsafe { libc::umask(0o077) };
@@ -120,16 +122,20 @@ pub fn start_log(format: LogFormat) -> WorkerGuard {
     guard
 }
 
-async fn serve_or_wait(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
+async fn serve_or_wait(mut args: NodeArgs, mut host_args: Option<ReplicaArgs>) -> Result<()> {
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut stop =
         async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+    let prepare = async {
+        shortage::pause_if_replacement().await;
+        joining::settle(&mut args, host_args.as_mut()).await
+    };
     tokio::select! {
         () = stop() => return Ok(()),
-        () = shortage::pause_if_replacement() => {}
+        settled = prepare => settled?,
     }
-    match serve(args, host_args, &mut stop).await {
+    match serve(&args, host_args.as_ref(), &mut stop).await {
         Err(error) if shortage::has_caused(&error) => tokio::select! {
             biased;
             () = stop() => {}
@@ -218,6 +224,10 @@ async fn serve(
         host: host_config,
     };
     let node = ironfield_server_api::start(config, listener)?;
+    tokio::spawn(joining::find_cell(
+        node.clone(),
+        args.join.iter().map(|it| args.api_url(it)).collect(),
+    ));
     lower_priority();
     tracing::info!(id = %args.id, cell = %args.cell, %cluster, api = %args.api, tls, %format_in_use, "started");
 
@@ -323,7 +333,15 @@ fn start_host(
     let (jobs, archive_jobs) = tokio::sync::mpsc::channel(ARCHIVE_QUEUE);
     // A job that cannot be sent is dropped, which reports it as failed.
     let core = ironfield_server_host::start(config, move |job| drop(jobs.blocking_send(job)))?;
-    Ok((Host { core, rooms_max, archive }, HostConfig { replace_after, linger, archive_jobs }))
+    let cell_settings = Joined {
+        archive: place.into(),
+        retention_ms: host.retention_days.map(|it| it.as_millis() as u64),
+        etcd: node.etcd.iter().map(ToString::to_string).collect(),
+        ..Joined::default()
+    };
+    let remove_after = host.remove_after_s.unwrap_or(ironfield_server_api::REMOVE_AFTER);
+    let config = HostConfig { replace_after, remove_after, cell_settings, linger, archive_jobs };
+    Ok((Host { core, rooms_max, archive }, config))
 }
 
 fn start_edge(

@@ -77,8 +77,10 @@ impl NodeArgs {
             "a gateway needs --tls, --udp, --websocket or --tcp"
         );
         ensure!(
-            self.peer.iter().any(|peer| peer.id != self.id) || !self.etcd.is_empty(),
-            "a cluster needs three hosts or more: name the others with --peer, or give --etcd"
+            self.peer.iter().any(|peer| peer.id != self.id)
+                || !self.etcd.is_empty()
+                || !self.join.is_empty(),
+            "a cluster needs three hosts or more: name the others with --peer, or give --join or --etcd"
         );
         let is_rehearsal = self.format_max() == Format::REHEARSAL && self.fault_socket.is_some();
         ensure!(
@@ -100,7 +102,7 @@ impl NodeArgs {
         self.format_max.map_or(Format::NEWEST, Format)
     }
 
-    fn api_url(&self, address: &str) -> String {
+    pub fn api_url(&self, address: &str) -> String {
         format!("http{}://{address}", if self.plaintext { "" } else { "s" })
     }
 

@@ -17,7 +17,7 @@ fn a_cell_with(hosts: &[u32]) -> Lab {
 }
 
 /// Makes matches until each of these hosts has a replica of one.
-fn matches_on(lab: &Lab, hosts: &[u32]) -> Vec<MatchId> {
+pub fn matches_on(lab: &Lab, hosts: &[u32]) -> Vec<MatchId> {
     let api = lab.api(1);
     let on = |&host: &u32| {
         until("it has a replica", || {
@@ -28,7 +28,7 @@ fn matches_on(lab: &Lab, hosts: &[u32]) -> Vec<MatchId> {
     hosts.iter().map(on).collect()
 }
 
-fn assert_they_play(lab: &Lab, matches: &[MatchId]) {
+pub fn assert_they_play(lab: &Lab, matches: &[MatchId]) {
     for &id in matches {
         let turns = lab.api(1).status_once(id, |_| true).room.turns;
         lab.api(1).status_once(id, |status| status.room.turns > turns);

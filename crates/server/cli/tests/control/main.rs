@@ -12,6 +12,7 @@ mod broadcast;
 mod builds;
 mod cells;
 mod cheats;
+mod dead_machines;
 mod decommission;
 mod defaults;
 mod descriptors;

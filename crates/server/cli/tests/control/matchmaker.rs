@@ -110,10 +110,12 @@ fn every_operation_works_over_tls_as_it_is_described() {
     api.call("DELETE /v1/cells/0/close").assert_refused(409, Conflict, "not closed");
     let refused = ["acceptDamage", "initCell", "closeCell", "reopenCell", "retireCell"];
     api.covered.borrow_mut().extend(refused.map(String::from));
+    api.try_send("POST /v1/nodes/join", None, br#"{"is_host": true}"#.into()).unwrap().bytes();
     [3, 4].into_iter().for_each(|id| lab.kill(id));
     api.call("DELETE /v1/nodes/4").bytes();
     api.call("POST /v1/nodes/4/decommission").bytes();
     api.call("POST /v1/nodes/3/accept-loss").bytes();
+    api.call("POST /v1/nodes/3/destroyed").bytes();
 
     let paths = DESCRIPTION["paths"].as_object().unwrap().values();
     let operations = paths.flat_map(|path| path.as_object().unwrap().values());

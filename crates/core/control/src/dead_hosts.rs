@@ -1,0 +1,156 @@
+//! What a cell does about its dead hosts with no operator. `journal/dead-machines.md` has the reasoning.
+//!
+//! Silence lets it remove a host that has the last copy of nothing, and no more. To give data up takes the
+//! word of the cloud that a machine is destroyed.
+
+use crate::health::evidence::Evidence;
+use crate::health::report::NodeReport;
+use crate::removal::Inquiry;
+use ironfield_core_host::{Health, HostView, Overview, listed};
+use ironfield_core_membership::machines::apart_in_a_trial;
+use ironfield_core_membership::view::HOSTS_MIN;
+use ironfield_protocol::format::Format;
+use ironfield_protocol::{GroupId, NodeId};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// How long a host may be silent before it is removed, by default. A server's reboot can take ten minutes.
+pub const REMOVE_AFTER: Duration = Duration::from_secs(900);
+
+/// One host's long silence may be the fault of the host that reports it.
+const WITNESSES_OF_SILENCE: usize = 2;
+
+/// The hosts that the reporting one has not heard for `patience`, and that are not leaving already.
+pub fn overdue(own: &Overview, patience: Duration) -> impl Iterator<Item = NodeId> {
+    let is_due = move |it: &&HostView| {
+        it.silent_for >= patience && !own.departures.requested.contains(&it.id)
+    };
+    own.hosts.iter().filter(is_due).map(|it| it.id)
+}
+
+impl Inquiry {
+    /// Whether the cell should decommission the host by itself.
+    ///
+    /// That takes all that its removal will, so a host that is still needed stays a full member, and can return.
+    pub fn is_abandoned(&self, patience: Duration) -> bool {
+        let views = || self.evidence.views_of(self.id);
+        let is_long = |it: &HostView| it.silent_for >= patience;
+        // A host of format 3 does not say how long it has been, so nothing is removed until it is upgraded.
+        self.evidence.report_of(self.id).is_none()
+            && views().all(|it| !it.heard && !it.deaf && (is_long(it) || it.is_stranger))
+            && views().filter(|it| is_long(it)).count() >= WITNESSES_OF_SILENCE
+            && self.evidence.cores().any(|(_, core)| core.ready)
+            && self.would_three_stay()
+            && self.objection().is_none()
+    }
+
+    /// Whether three other hosts answer, and are not given up.
+    pub(crate) fn would_three_stay(&self) -> bool {
+        let serves = |&(host, core): &(NodeId, &Overview)| {
+            let own = core.hosts.iter().find(|it| it.id == host);
+            host != self.id && own.is_some_and(|it| it.health != Health::GivenUp)
+        };
+        self.evidence.cores().filter(serves).count() >= HOSTS_MIN
+    }
+}
+
+/// Why the cell does not take the word that a machine is destroyed.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Disbelief {
+    Refused(String),
+    /// It may once these hosts answer, or are found to be silent.
+    Unasked(Vec<NodeId>),
+}
+
+impl Evidence {
+    fn views_of(&self, host: NodeId) -> impl Iterator<Item = &HostView> {
+        self.cores().flat_map(|(_, core)| &core.hosts).filter(move |it| it.id == host)
+    }
+
+    fn is_heard(&self, node: NodeId) -> bool {
+        self.report_of(node).is_some() || self.views_of(node).any(|it| it.heard || it.deaf)
+    }
+
+    /// The hosts that the register or the list of members names, and whose cores have not answered.
+    fn absent_hosts(&self) -> BTreeSet<NodeId> {
+        let members = self.reports.iter().map(|it| &it.status.info);
+        let members = members.filter(|it| it.peer_address.is_some()).map(|it| it.id);
+        let known = self.cores().flat_map(|(_, core)| &core.hosts).map(|it| it.id);
+        members.chain(known).filter(|&host| self.cores().all(|it| it.0 != host)).collect()
+    }
+
+    /// Says why the machine of node `id` cannot be taken for destroyed, if it cannot.
+    pub fn disbelief(&self, id: NodeId) -> Option<Disbelief> {
+        let nodes =
+            apart_in_a_trial(self.reports.iter().map(|it| it.status.info.clone()).collect());
+        let machine = nodes.iter().find(|it| it.id == id).map(|it| &it.machine);
+        let neighbours =
+            nodes.iter().filter(|it| Some(&it.machine) == machine.filter(|it| !it.is_empty()));
+        if let Some(running) =
+            [id].into_iter().chain(neighbours.map(|it| it.id)).find(|&it| self.is_heard(it))
+        {
+            return Some(Disbelief::Refused(format!(
+                "the machine of node {id} is not destroyed: node {running} is running on it"
+            )));
+        }
+        let is_old = |it: &&NodeReport| {
+            it.core.is_some()
+                && it.status.version.as_ref().is_some_and(|it| it.newest_format < Format(4))
+        };
+        if let Some(old) = self.reports.iter().find(is_old) {
+            return Some(Disbelief::Refused(format!(
+                "host {} does not speak format 4; finish the upgrade, or use `ironfield admin accept-loss {id}`",
+                old.status.info.id
+            )));
+        }
+        // A host that runs and has not answered may hear the machine.
+        let unasked =
+            Vec::from_iter(self.absent_hosts().into_iter().filter(|&it| self.is_heard(it)));
+        (!unasked.is_empty()).then_some(Disbelief::Unasked(unasked))
+    }
+
+    /// The groups to seal, each with its latest term. They have stopped, and most of their disks are gone for good.
+    ///
+    /// One destroyed disk beside a blank or an old one is not enough, since the right one may yet be found. And a
+    /// host that is merely silent may have the group's true members, so it is waited for.
+    pub fn groups_to_seal(&self) -> Vec<(GroupId, u64)> {
+        let says = |host, list: fn(&Overview) -> &Vec<NodeId>| {
+            self.cores().any(|(_, core)| list(core).contains(&host))
+        };
+        let is_destroyed = |host| says(host, |it| &it.departures.destroyed) && !self.is_heard(host);
+        let is_gone = |host| {
+            is_destroyed(host) || !self.is_heard(host) && self.views_of(host).any(|it| it.lost)
+        };
+        if !self
+            .absent_hosts()
+            .into_iter()
+            .all(|it| is_gone(it) || says(it, |it| &it.departures.removed))
+        {
+            return Vec::new();
+        }
+        let stopped = self.groups().into_iter().filter(|it| it.stopped.is_some());
+        let terms = BTreeMap::from_iter(stopped.map(|it| (it.id, it.term)));
+        let views = self.cores().flat_map(|(_, core)| &core.groups).filter(|view| {
+            let voters = view.replicas.iter().copied().filter(|it| !view.learners.contains(it));
+            let gone = Vec::from_iter(voters.filter(|&it| is_gone(it)));
+            view.log_lost && gone.len() >= 2 && gone.into_iter().any(is_destroyed)
+        });
+        let doomed = BTreeSet::from_iter(views.map(|it| it.id));
+        terms.into_iter().filter(|it| doomed.contains(&it.0)).collect()
+    }
+}
+
+impl std::fmt::Display for Disbelief {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Disbelief::Refused(why) => write!(out, "{why}"),
+            Disbelief::Unasked(hosts) => {
+                write!(
+                    out,
+                    "host(s) {} are running, and cannot be asked whether they hear it",
+                    listed(hosts)
+                )
+            }
+        }
+    }
+}
