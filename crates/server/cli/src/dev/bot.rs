@@ -1,6 +1,6 @@
 //! A bot that plays the reference game through the SDK, as a game would.
 
-use ironfield_client::{Client, Options, Request};
+use ironfield_client::{Client, Options, Request, Trust};
 use ironfield_demo_game::{Script, World};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::turn::Event;
@@ -36,9 +36,10 @@ pub struct Bot {
 
 impl Bot {
     /// Starts a bot, which finishes the match after `length` turns.
-    pub fn start(pass: Pass, length: TurnNumber) -> std::io::Result<Bot> {
+    pub fn start(pass: Pass, trust: Trust, length: TurnNumber) -> std::io::Result<Bot> {
         let (seat, shared) = (pass.seat.unwrap_or_default(), Arc::new(Shared::default()));
-        let (client, inside) = (Client::connect(pass, Options::default())?, shared.clone());
+        let options = Options { trust, ..Options::default() };
+        let (client, inside) = (Client::connect(pass, options)?, shared.clone());
         let thread = std::thread::spawn(move || play(client, seat, length, &inside));
         Ok(Bot { seat, shared, thread })
     }

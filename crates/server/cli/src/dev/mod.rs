@@ -6,13 +6,16 @@ mod proxy;
 use anyhow::{Context, Result};
 use bot::Bot;
 use ironfield_loadtest::cluster::{Cluster, Launch};
+use ironfield_loadtest::workload::Transport;
 use ironfield_protocol::api::{CreateMatch, Created, MatchPage, Pass};
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{MatchId, MatchSpec, NodeId, TurnNumber};
 use ironfield_server_api::Client;
 use ironfield_server_net::Keys;
+use ironfield_server_net::keys::TRUST_FILE;
 use std::collections::HashMap;
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -31,9 +34,29 @@ pub struct Args {
     /// For the console and the API [default: 7400, or any free one]
     #[arg(long)]
     port: Option<u16>,
+    /// This machine's address on your network, at which phones and other machines then join over UDP, TLS or
+    /// WebSocket. The API and the WebSockets are not encrypted [default: only this machine, over TCP or WebSocket]
+    #[arg(long, value_name = "IP", value_parser = own_address)]
+    listen: Option<IpAddr>,
+    /// Keep the keys in DIR/keys, so that the API's key and trust.pem stay the same. Matches are never kept
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
     /// Start no matches between bots
     #[arg(long)]
     no_bots: bool,
+}
+
+/// Passes name this address, so it must be one that a client can dial.
+fn own_address(text: &str) -> Result<IpAddr, &'static str> {
+    let address = text.parse().ok().filter(|it: &IpAddr| !it.is_unspecified());
+    address.ok_or("expected the address by which others reach this machine, such as 192.168.1.20")
+}
+
+/// Returns the folder of the keys in `data`, and makes them if this is the first run.
+fn kept_keys(data: &Path) -> Result<PathBuf> {
+    let keys = data.join("keys");
+    if keys.exists() { Keys::open(&keys) } else { Keys::generate(&keys, &[]) }?;
+    Ok(keys)
 }
 
 /// A kind of match that bots play.
@@ -71,21 +94,34 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
     let [interrupt, terminate, hangup] = kinds.map(signal);
     let (mut interrupt, mut terminate, mut hangup) = (interrupt?, terminate?, hangup?);
-    let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+    let listen = args.listen.unwrap_or(Ipv4Addr::LOCALHOST.into());
+    let bind = |port| TcpListener::bind((listen, port));
     let listener = match bind(args.port.unwrap_or(PORT)).await {
         Err(_) if args.port.is_none() => bind(0).await,
         result => result,
     };
-    let listener = listener.context("cannot listen on --port")?;
+    let listener = listener
+        .with_context(|| format!("cannot listen on {listen}; check --listen and --port"))?;
+    let keys = args.data.as_deref().map(kept_keys).transpose()?;
     let dir = tempfile::Builder::new().prefix("ironfield-dev-").tempdir()?;
     println!("Starting a store and three hosts in {}", dir.path().display());
-    let launch = Launch { browsers: true, ..Launch::new(std::env::current_exe()?, dir.path()) };
+    let mut launch = Launch {
+        browsers: true,
+        listen,
+        keys,
+        ..Launch::new(std::env::current_exe()?, dir.path())
+    };
+    if args.listen.is_some() {
+        launch.shape.transport = Transport::Udp;
+    }
+    let keys_dir = launch.keys.clone().unwrap_or(dir.path().join("keys"));
     let cluster = tokio::task::spawn_blocking(|| Cluster::start(launch)).await??;
     let client = |url: &String| Client::new(url, &cluster.access().key, None);
     let clients = cluster.access().urls.iter().map(client).collect::<Result<_, _>>()?;
-    let keys = Keys::open(&dir.path().join("keys"))?;
+    let keys = Keys::open(&keys_dir)?;
     let dev = Arc::new(Dev { cluster, clients, keys, bot_matches: Mutex::default() });
-    dev.print_welcome(&format!("http://{}", listener.local_addr()?));
+    let trust = args.listen.map(|_| keys_dir.join(TRUST_FILE));
+    dev.print_welcome(&format!("http://{}", listener.local_addr()?), trust);
     tokio::select! {
         served = axum::serve(listener, proxy::router(dev.clone())) => served?,
         shown = dev.keep_showing(if args.no_bots { &[] } else { &EXHIBITIONS }) => shown?,
@@ -109,9 +145,15 @@ impl Dev {
         hosts.filter(|(id, _)| self.cluster.is_running(*id)).map(|(_, client)| client).collect()
     }
 
-    fn print_welcome(&self, url: &str) {
+    fn print_welcome(&self, url: &str, trust: Option<PathBuf>) {
         let key = self.keys.api_key();
         println!("\n  Console   {url}/console/#key={key}");
+        if let Some(trust) = trust {
+            println!(
+                "  Trust     give native games {}, which is also at {url}/{TRUST_FILE}",
+                trust.display()
+            );
+        }
         println!("  API       export IRONFIELD_URL={url} IRONFIELD_KEY={key}\n");
         println!("Kill a host, there or from another terminal, and watch the matches go on:");
         for id in self.host_ids() {
@@ -134,7 +176,9 @@ impl Dev {
         let request = CreateMatch { spec, label: preset.label.into(), ..CreateMatch::default() };
         let client = *self.running_hosts().first().context("no host is running")?;
         let Created { status, mut passes } = client.post("/v1/matches", &request).await?;
-        let bots = passes.drain(preset.free_seats..).map(|pass| Bot::start(pass, preset.turns));
+        let bots = passes
+            .drain(preset.free_seats..)
+            .map(|pass| Bot::start(pass, self.keys.trust(), preset.turns));
         let bot_match =
             BotMatch { id: status.id, label: preset.label, bots: bots.collect::<Result<_, _>>()? };
         self.bot_matches.lock().unwrap().push(bot_match);

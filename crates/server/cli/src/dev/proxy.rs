@@ -36,6 +36,7 @@ pub fn router(dev: Arc<Dev>) -> Router {
         .route("/v1/{*rest}", any(forward))
         .route_layer(from_fn_with_state(dev.clone(), check_key))
         .route("/v1/broadcasts/{*rest}", get(forward))
+        .route("/trust.pem", get(async |State(dev): Shared| dev.cluster.access().trust_pem.clone()))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .with_state(dev)
         .merge(ironfield_server_api::console::routes())

@@ -17,6 +17,7 @@ mod decommission;
 mod defaults;
 mod descriptors;
 mod desyncs;
+mod dev;
 mod etcd_access;
 mod export;
 mod feed_gaps;

@@ -5,6 +5,7 @@ use super::disk;
 use crate::workload::{Shape, Transport};
 use anyhow::{Context, Result};
 use ironfield_protocol::NodeId;
+use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 
 /// The settings with which a local cluster is started.
@@ -17,6 +18,10 @@ pub struct Launch {
     /// The folder that gets `keys/`, `data/`, `store/` and `logs/`. All four are emptied at the
     /// start.
     pub dir: PathBuf,
+    /// Keys that outlast the cluster, to which `keys/` is a link. Without them it makes its own.
+    pub keys: Option<PathBuf>,
+    /// The address at which clients connect. Everything else is on loopback.
+    pub listen: IpAddr,
     pub shape: Shape,
     /// Whether nodes find each other through an `etcd`, from the `PATH`, instead of a static list.
     pub etcd: bool,
@@ -37,6 +42,8 @@ impl Launch {
             binary,
             servers: None,
             dir,
+            keys: None,
+            listen: Ipv4Addr::LOCALHOST.into(),
             shape,
             etcd: false,
             browsers: false,

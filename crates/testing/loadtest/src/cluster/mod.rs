@@ -60,7 +60,11 @@ impl Cluster {
         disk::wipe(&launch.dir.join("logs"))?;
         std::fs::create_dir_all(launch.dir.join("logs"))?;
         let keys_dir = launch.dir.join("keys");
-        let key = Keys::generate(&keys_dir, &[])?.api_key();
+        match &launch.keys {
+            Some(kept) => std::os::unix::fs::symlink(kept.canonicalize()?, &keys_dir)?,
+            None => drop(Keys::generate(&keys_dir, &[])?),
+        }
+        let key = Keys::open(&keys_dir)?.api_key();
         let trust_pem = std::fs::read_to_string(keys_dir.join(keys::TRUST_FILE))?;
         let (mut ports, sockets) = (Ports::default(), tempfile::tempdir()?);
         let nodes = node::lay_out(&launch, &mut ports, sockets.path())?;

@@ -4,7 +4,7 @@
 //! against other clusters that start on this machine.
 
 use anyhow::Context;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{self, UnixListener};
 
@@ -21,8 +21,13 @@ pub struct Ports {
 impl Ports {
     /// Reserves and returns a loopback address that is free for both TCP and UDP.
     pub fn claim(&mut self) -> anyhow::Result<SocketAddr> {
+        self.claim_at(Ipv4Addr::LOCALHOST.into())
+    }
+
+    /// The same at any address of this machine.
+    pub fn claim_at(&mut self, ip: IpAddr) -> anyhow::Result<SocketAddr> {
         let try_one = |_| {
-            let address = SocketAddr::from((Ipv4Addr::LOCALHOST, fastrand::u16(PORTS)));
+            let address = SocketAddr::from((ip, fastrand::u16(PORTS)));
             let name = format!("ironfield-port-{}", address.port());
             let claim = UnixListener::bind_addr(&net::SocketAddr::from_abstract_name(name).ok()?);
             let free = TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok();
