@@ -304,6 +304,42 @@ namespace Ironfield
         internal static extern NativeStatus ironfield_status(ClientHandle client);
 
         /// <summary>
+        ///  Starts a match that needs no server, for a tutorial or offline play, and takes its first seat. `spec_json` is like
+        ///  `spec` in the HTTP API, such as `{"seats": 1, "turn_hz": 30}`. `options` may be null. Returns null if an argument is not
+        ///  valid, and `ironfield_error` says why.
+        ///
+        ///  The game's loop is the same as on a server, and so are the match's rules. It starts as soon as its clients have
+        ///  loaded, with its other seats empty. It runs only while a client is polled.
+        ///
+        ///  # Safety
+        ///  Every string ends with a zero.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "ironfield_local", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern ClientHandle ironfield_local(byte* spec_json, NativeOptions* options);
+
+        /// <summary>
+        ///  Returns a client for another seat of this local match, for a bot or for a second player at this screen. Returns null
+        ///  if that seat is not free, and `ironfield_error` says why.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "ironfield_join_local", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern ClientHandle ironfield_join_local(ClientHandle client, byte seat);
+
+        /// <summary>
+        ///  Returns the replay of this local match so far, or null if the match is not local. Once the match has ended, the
+        ///  replay has its result too. Free it with `ironfield_close_replay`.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "ironfield_local_replay", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern ReplayHandle ironfield_local_replay(ClientHandle client);
+
+        /// <summary>
+        ///  Imitates a worse network from now on, for trying a game out. Every round trip gets longer by `round_trip_ms`, and by
+        ///  up to `jitter_ms` at random. A lost packet comes a round trip late, and holds up those behind it. The client
+        ///  connects again, as it would on another network. Zeros end the imitation.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "ironfield_imitate", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern void ironfield_imitate(ClientHandle client, uint round_trip_ms, uint jitter_ms, byte loss_percent);
+
+        /// <summary>
         ///  For a client with `IRONFIELD_OWN_SOCKETS`. If the game has network I/O to do, fills `effect` and returns true.
         ///  On every frame, pass in what has arrived, then carry out the requests, and then the effects.
         /// </summary>

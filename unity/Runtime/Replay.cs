@@ -38,6 +38,13 @@ namespace Ironfield
             ReadInfo();
         }
 
+        internal Replay(ReplayHandle made)
+        {
+            handle = made;
+            Native.Check(!handle.IsInvalid);
+            ReadInfo();
+        }
+
         /// <summary>The match's id, in hexadecimal.</summary>
         public string MatchId { get; private set; }
 

@@ -1,4 +1,4 @@
-// Compiles crates/sdk/wasm into sdk/core, which is not committed. For each of its two modules there are:
+// Compiles crates/sdk/wasm into sdk/core, which is not committed. For each of its modules there are:
 //
 //   NAME.js          wasm-bindgen's glue, and the module itself as a string
 //   NAME.d.ts        the declarations of that
@@ -37,7 +37,7 @@ function run(tool: string, args: string[]): void {
 for (const stale of [OUT, join(TARGET, "snippets")])
   rmSync(stale, { recursive: true, force: true });
 mkdirSync(OUT);
-for (const name of ["client", "referee"]) {
+for (const name of ["client", "local", "referee"]) {
   run("wasm-cargo", [
     ...CARGO,
     "--no-default-features",

@@ -11,7 +11,8 @@ import type { Dial, Fetch } from "./socket.js";
 
 const SEATS_MAX = 250;
 
-const isSeat = (seat: number): boolean => Number.isInteger(seat) && seat >= 0 && seat < SEATS_MAX;
+export const isSeat = (seat: number): boolean =>
+  Number.isInteger(seat) && seat >= 0 && seat < SEATS_MAX;
 
 /** The name and the hash of each part of a world, as in a `Map` or from `Object.entries`. */
 export type Parts = Iterable<readonly [name: string, hash: bigint]>;
@@ -30,6 +31,16 @@ export interface Options extends Settings {
    * packet then holds up no turn. The default is true.
    */
   webTransport?: boolean;
+}
+
+/** A worse network than the real one, for trying a game out. Each number is 0 unless it is given. */
+export interface Conditions {
+  /** What is added to every round trip, half of it in each direction. */
+  roundTripMs?: number;
+  /** The most that is added to that at random. */
+  jitterMs?: number;
+  /** How many of a hundred packets are lost. A lost one comes a round trip late, and holds up those behind it. */
+  lossPercent?: number;
 }
 
 /** Measurements for a game's network display. */
@@ -196,6 +207,17 @@ export class Client {
   renew(pass: Pass): void {
     this.network.call((now) => this.session.renew(now, pass));
     this.pass = pass;
+  }
+
+  /**
+   * Imitates a worse network from now on, for trying a game out. The client connects again, as it would on
+   * another network. `{}` ends the imitation. It throws unless each number is a whole one, from 0 up.
+   */
+  imitate({ roundTripMs = 0, jitterMs = 0, lossPercent = 0 }: Conditions): void {
+    if ([roundTripMs, jitterMs, lossPercent].some((it) => it >>> 0 !== it) || lossPercent > 100)
+      throw new RangeError("the conditions must be whole numbers from 0, and the loss at most 100");
+    this.network.tickOften();
+    this.network.call((now) => this.session.imitate(now, roundTripMs, jitterMs, lossPercent));
   }
 
   /** The match's settings, or `null` until the match has been joined. */

@@ -7,7 +7,7 @@ export type { SeatStats, Signal } from "../core/client-types.js";
 export type { Guess, GuessedTurn, PredictionStats } from "../core/client-types.js";
 export type { FormerOccupant, Ruling } from "../core/referee-types.js";
 export { buildOf } from "./build.js";
-export { Client, type Options, type Parts, type Stats } from "./client.js";
+export { Client, type Conditions, type Options, type Parts, type Stats } from "./client.js";
 export { whileHidden } from "./hidden.js";
 export { Failure, Malformed, SendError, SignalError, type Notice } from "./notice.js";
 export { PredictingRunner, type PredictedGame } from "./prediction.js";

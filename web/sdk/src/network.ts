@@ -7,6 +7,8 @@ import { askForWebTransport, Datagrams } from "./webtransport.js";
 import type { Dial, Fetch, Socket } from "./socket.js";
 
 const TICK_MS = 20;
+/** A browser's timers are no finer than this. */
+const TICK_MS_OFTEN = 4;
 /**
  * A tick that is this late is skipped. The page was busy, so messages are probably waiting too, and
  * they must be read before the session mistakes the delay for a dead edge.
@@ -35,6 +37,7 @@ export class Network {
   private download: AbortController | null = null;
   /** What plays the game in a hidden page, which has no frames. */
   private advance: (() => void) | null = null;
+  private tickMs = TICK_MS;
   private stopTicking: (() => void) | null = null;
   private stopAdvancing: (() => void) | null = null;
 
@@ -63,6 +66,12 @@ export class Network {
     this.stopAdvancing?.();
     [this.advance, this.stopAdvancing] = [advance, null];
     this.startOrStopClocks();
+  }
+
+  /** An imitated path gives out what it holds only at a tick. This counts from the next `call`. */
+  tickOften(): void {
+    this.stopTicking?.();
+    [this.tickMs, this.stopTicking] = [TICK_MS_OFTEN, null];
   }
 
   private apply(now: number, effect: Effect): void {
@@ -186,7 +195,7 @@ export class Network {
         [skipped, last] = [!skipped && now - last > TICK_MS_LATE, now];
         if (!skipped) this.session.tick(now);
       });
-    const timer = setInterval(tickUnlessLate, TICK_MS);
+    const timer = setInterval(tickUnlessLate, this.tickMs);
     const stopHiddenTicks = whileHidden(tickUnlessLate);
     return () => {
       clearInterval(timer);

@@ -10,10 +10,10 @@
 //! `docs/replay.md` describes it for a reader in another language. A [`Replay`] is held in memory;
 //! servers use `stream` instead.
 
-// WebAssembly has no Zstandard, and so writes no files.
+// WebAssembly has no Zstandard.
 #![cfg_attr(target_family = "wasm", allow(dead_code))]
 
-#[cfg(feature = "internal")]
+#[cfg(all(feature = "internal", not(target_family = "wasm")))]
 pub mod stream;
 
 use crate::frame::{self, Malformed};
@@ -200,12 +200,13 @@ impl Replay {
         Ok(replay)
     }
 
-    /// The replay as a file.
-    #[cfg(not(target_family = "wasm"))]
+    /// The replay as a file. In WebAssembly that is always a plain one.
     pub fn write(&self, codec: Codec) -> Vec<u8> {
+        let codec = if cfg!(target_family = "wasm") { Codec::Plain } else { codec };
         let mut body = Vec::new();
         frame::put(&mut body, &self.header);
         body.extend_from_slice(&self.framed);
+        #[cfg(not(target_family = "wasm"))]
         if codec == Codec::Zstd {
             body = zstd::bulk::compress(&body, ZSTD_LEVEL).expect("the level is a valid one");
         }

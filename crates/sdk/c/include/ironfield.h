@@ -699,6 +699,35 @@ bool ironfield_next_guess(struct IronfieldClient *client,
 // Returns how well prediction is doing.
 struct IronfieldPredictionStats ironfield_prediction_stats(const struct IronfieldClient *client);
 
+// Starts a match that needs no server, for a tutorial or offline play, and takes its first seat. `spec_json` is like
+// `spec` in the HTTP API, such as `{"seats": 1, "turn_hz": 30}`. `options` may be null. Returns null if an argument is not
+// valid, and `ironfield_error` says why.
+//
+// The game's loop is the same as on a server, and so are the match's rules. It starts as soon as its clients have
+// loaded, with its other seats empty. It runs only while a client is polled.
+//
+// # Safety
+// Every string ends with a zero.
+struct IronfieldClient *ironfield_local(const char *spec_json,
+                                        const struct IronfieldOptions *options);
+
+// Returns a client for another seat of this local match, for a bot or for a second player at this screen. Returns null
+// if that seat is not free, and `ironfield_error` says why.
+struct IronfieldClient *ironfield_join_local(const struct IronfieldClient *client,
+                                             uint8_t seat);
+
+// Returns the replay of this local match so far, or null if the match is not local. Once the match has ended, the
+// replay has its result too. Free it with `ironfield_close_replay`.
+struct IronfieldReplay *ironfield_local_replay(const struct IronfieldClient *client);
+
+// Imitates a worse network from now on, for trying a game out. Every round trip gets longer by `round_trip_ms`, and by
+// up to `jitter_ms` at random. A lost packet comes a round trip late, and holds up those behind it. The client
+// connects again, as it would on another network. Zeros end the imitation.
+void ironfield_imitate(struct IronfieldClient *client,
+                       uint32_t round_trip_ms,
+                       uint32_t jitter_ms,
+                       uint8_t loss_percent);
+
 // For a client with `IRONFIELD_OWN_SOCKETS`. If the game has network I/O to do, fills `effect` and returns true.
 // On every frame, pass in what has arrived, then carry out the requests, and then the effects.
 bool ironfield_next_effect(struct IronfieldClient *client,

@@ -29,6 +29,21 @@ pub struct IronfieldClient {
 }
 
 impl IronfieldClient {
+    pub(crate) fn new(driver: Driver) -> IronfieldClient {
+        IronfieldClient {
+            driver,
+            request: None,
+            items: FlatItems::default(),
+            guess: None,
+            guessed_items: FlatItems::default(),
+            reason: IronfieldReason::None,
+            effect: Vec::new(),
+            signal: Vec::new(),
+            is_broken: false,
+            unreported_failure: None,
+        }
+    }
+
     /// Calls the client, unless it is broken. Returns `None` if it is, or if this call breaks it.
     pub(crate) fn drive<T>(&mut self, call: impl FnOnce(&mut Driver) -> T) -> Option<T> {
         if self.is_broken {

@@ -13,6 +13,7 @@ mod game;
 mod guess;
 mod handle;
 mod limits;
+mod local;
 mod notice;
 mod own_sockets;
 mod parts;
@@ -28,8 +29,8 @@ mod spec;
 
 pub use handle::IronfieldClient;
 pub use {
-    buffer::*, game::*, guess::*, limits::*, notice::*, own_sockets::*, parts::*, playback::*,
-    referee::*, replay::*, request::*, seat_stats::*, seats::*, signal::*, spec::*,
+    buffer::*, game::*, guess::*, limits::*, local::*, notice::*, own_sockets::*, parts::*,
+    playback::*, referee::*, replay::*, request::*, seat_stats::*, seats::*, signal::*, spec::*,
 };
 
 use driver::Driver;
@@ -174,18 +175,7 @@ pub unsafe extern "C" fn ironfield_connect_as_build(
             0 => Client::connect(read_pass(pass)?, options).map_err(|it| it.to_string())?.into(),
             _ => Session::new(Time::ZERO, read_pass(pass)?, options.config).into(),
         };
-        Ok(IronfieldClient {
-            driver,
-            request: None,
-            items: FlatItems::default(),
-            guess: None,
-            guessed_items: FlatItems::default(),
-            reason: IronfieldReason::None,
-            effect: Vec::new(),
-            signal: Vec::new(),
-            is_broken: false,
-            unreported_failure: None,
-        })
+        Ok(IronfieldClient::new(driver))
     };
     error::create(connect)
 }

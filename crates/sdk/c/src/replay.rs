@@ -27,7 +27,7 @@ pub struct IronfieldReplay {
 }
 
 impl IronfieldReplay {
-    fn new(replay: Replay) -> IronfieldReplay {
+    pub(crate) fn new(replay: Replay) -> IronfieldReplay {
         let place = |turn: Turn| {
             let start = turn.bytes().as_ptr().addr() - replay.framed().as_ptr().addr();
             start..start + turn.bytes().len()

@@ -1,5 +1,9 @@
 //! [`Client`] joins a [`Session`] to real sockets and a clock, which is all that a game needs.
 
+#[cfg(feature = "local")]
+#[expect(clippy::disallowed_methods, reason = "it drives the session")]
+mod local;
+
 use crate::socket::{Dialer, Sockets};
 use crate::{
     Config, Notice, Request, SavedState, SendError, Session, Signal, SignalError, Stats, Transport,
@@ -36,14 +40,23 @@ pub struct Options {
 /// [`wait`](Self::wait) ever blocks.
 pub struct Client {
     session: Session,
-    sockets: Sockets,
-    dialer: Dialer,
-    poll: Poll,
-    events: Events,
+    network: Network,
     started: Instant,
     polled: Time,
     /// When to warn that the client has not joined yet.
     overdue_at: Time,
+}
+
+#[cfg_attr(feature = "local", expect(clippy::large_enum_variant, reason = "most have sockets"))]
+enum Network {
+    Sockets {
+        sockets: Sockets,
+        dialer: Dialer,
+        poll: Poll,
+        events: Events,
+    },
+    #[cfg(feature = "local")]
+    Local(local::Link),
 }
 
 impl Client {
@@ -54,18 +67,21 @@ impl Client {
     /// It fails only if the process has run out of file descriptors.
     pub fn connect(pass: Pass, options: Options) -> io::Result<Client> {
         let poll = Poll::new()?;
-        let mut client = Client {
-            session: Session::new(Time::ZERO, pass, options.config),
+        let network = Network::Sockets {
             sockets: Sockets::new(Token(0)),
             dialer: Dialer::new(poll.registry(), options.transport, options.trust)?,
             poll,
             events: Events::with_capacity(32),
-            started: Instant::now(),
-            polled: Time::ZERO,
-            overdue_at: Time::ZERO + JOIN_WARNING_AFTER,
         };
+        Ok(Client::start(Session::new(Time::ZERO, pass, options.config), network, Instant::now()))
+    }
+
+    fn start(session: Session, network: Network, started: Instant) -> Client {
+        let polled = Time::ZERO + started.elapsed();
+        let overdue_at = polled + JOIN_WARNING_AFTER;
+        let mut client = Client { session, network, started, polled, overdue_at };
         client.poll_network(Duration::ZERO);
-        Ok(client)
+        client
     }
 
     /// Does the pending network I/O, and returns the next thing that the game must do.
@@ -109,8 +125,8 @@ impl Client {
     /// Blocks until there may be a request or a notice, or for `timeout` at most. It is for
     /// programs that have no frame loop.
     pub fn wait(&mut self, timeout: Duration) {
-        let due = self.sockets.deadline(&self.session).min(self.session.next_request_at());
-        self.poll_network(timeout.min(due - self.now()));
+        let due = self.sockets().map_or(self.session.deadline(), |it| it.deadline(&self.session));
+        self.poll_network(timeout.min(due.min(self.session.next_request_at()) - self.now()));
     }
 
     /// Queues an input, and returns the sequence number by which notices will name it. Whatever
@@ -198,6 +214,11 @@ impl Client {
         self.call(|session, now| session.renew(now, pass))
     }
 
+    /// Imitates a worse network from now on, for trying a game out. See [`Session::imitate`].
+    pub fn imitate(&mut self, conditions: crate::Conditions) {
+        self.call(|session, now| session.imitate(now, conditions));
+    }
+
     /// Whether the client has ended or failed.
     pub fn is_over(&self) -> bool {
         self.session.is_over()
@@ -259,7 +280,15 @@ impl Client {
 
     /// Why a connection last failed. Look here when a client never manages to join.
     pub fn last_error(&self) -> Option<&io::Error> {
-        self.sockets.last_error()
+        self.sockets()?.last_error()
+    }
+
+    fn sockets(&self) -> Option<&Sockets> {
+        match &self.network {
+            Network::Sockets { sockets, .. } => Some(sockets),
+            #[cfg(feature = "local")]
+            Network::Local(_) => None,
+        }
     }
 
     fn now(&self) -> Time {
@@ -269,11 +298,22 @@ impl Client {
     /// Reads from the sockets, runs the session's timers, and writes. Reading comes first, so that
     /// after a long frame the unread turns are not mistaken for a silent edge.
     fn poll_network(&mut self, timeout: Duration) {
-        // Only a signal can make a poll fail, and that can be treated as a timeout.
-        if self.poll.poll(&mut self.events, Some(timeout)).is_ok() {
-            self.events.iter().for_each(|event| self.sockets.on_event(event));
+        let now = || Time::ZERO + self.started.elapsed();
+        match &mut self.network {
+            Network::Sockets { sockets, dialer, poll, events } => {
+                // Only a signal can make a poll fail, and that can be treated as a timeout.
+                if poll.poll(events, Some(timeout)).is_ok() {
+                    events.iter().for_each(|event| sockets.on_event(event));
+                }
+                self.polled = now();
+                sockets.drive(self.polled, &mut self.session, dialer);
+            }
+            #[cfg(feature = "local")]
+            Network::Local(link) => {
+                link.wait(now(), timeout);
+                self.polled = now();
+                link.drive(self.polled, &mut self.session);
+            }
         }
-        self.polled = self.now();
-        self.sockets.drive(self.polled, &mut self.session, &mut self.dialer);
     }
 }

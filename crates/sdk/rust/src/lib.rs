@@ -20,7 +20,10 @@ mod client;
 mod determinism;
 mod download;
 mod hedge;
+mod imitation;
 mod jitter;
+#[cfg(feature = "local")]
+mod local;
 mod notice;
 mod outbox;
 mod output;
@@ -45,7 +48,10 @@ pub use adjudication::{
 };
 pub use caches::Fetch;
 pub use determinism::{Game, Nondeterminism, check_determinism};
+pub use imitation::Conditions;
 pub use ironfield_protocol::parts::PartsError;
+#[cfg(feature = "local")]
+pub use local::{LocalError, LocalMatch};
 pub use notice::{Failure, Notice, SendError, Stats, WrongPass};
 pub use output::{ConnId, Effect};
 pub use prediction::{Guess, GuessedTurn, PredictionStats};

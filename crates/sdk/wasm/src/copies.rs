@@ -1,6 +1,6 @@
 //! The copies of one WebSocket's bytes, which travel over WebTransport.
 
-use crate::session::at;
+use crate::at;
 use ironfield_protocol::copies::{Copier, Header, Merger};
 use js_sys::Uint8Array;
 use wasm_bindgen::prelude::*;

@@ -12,6 +12,8 @@
 mod copies;
 #[cfg(feature = "client")]
 mod guess;
+#[cfg(feature = "local")]
+mod local;
 #[cfg(feature = "client")]
 mod notice;
 #[cfg(feature = "referee")]
@@ -43,6 +45,11 @@ fn from_js<T: Tsify + DeserializeOwned>(what: &str, value: Ts<T>) -> Result<T, J
         let why = JsValue::from(error).unchecked_into::<js_sys::Error>().message();
         js_sys::TypeError::new(&format!("{what} is not valid: {}", String::from(why))).into()
     })
+}
+
+/// Takes a time in milliseconds, as `performance.now()` gives them.
+fn at(now: f64) -> ironfield_client::protocol::Time {
+    ironfield_client::protocol::Time::from_nanos((now * 1e6) as u64)
 }
 
 fn numbers(seats: ironfield_client::protocol::SeatSet) -> Vec<u8> {

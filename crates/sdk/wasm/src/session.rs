@@ -4,12 +4,13 @@ use crate::guess::{Guess, PredictionStats};
 use crate::notice::{News, SeatStats, SendReason, SessionStats, Signal, SignalReason};
 use crate::settings::{GivenPass, Settings, Spec};
 use crate::turn::Request;
-use crate::{from_js, to_js};
-use ironfield_client::protocol::{Seat, StateHash, Time};
+use crate::{at, from_js, to_js};
+use ironfield_client::protocol::{Seat, StateHash};
 use ironfield_client::{self as core, ConnId};
 use serde::Serialize;
 use serde_bytes::ByteBuf;
 use serde_wasm_bindgen::Serializer;
+use std::time::Duration;
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
 
@@ -27,10 +28,6 @@ pub enum Effect {
 /// The whole logic of one client in one match, without a clock or I/O.
 #[wasm_bindgen]
 pub struct Session(core::Session);
-
-pub fn at(now: f64) -> Time {
-    Time::from_nanos((now * 1e6) as u64)
-}
 
 fn conn(id: u32) -> ConnId {
     ConnId(id.into())
@@ -119,6 +116,12 @@ impl Session {
 
     pub fn fetched(&mut self, now: f64, id: u32, status: u16, body: &[u8]) {
         self.0.fetched(at(now), conn(id), status, body);
+    }
+
+    pub fn imitate(&mut self, now: f64, round_trip_ms: u32, jitter_ms: u32, loss_percent: u8) {
+        let [round_trip, jitter] =
+            [round_trip_ms, jitter_ms].map(|ms| Duration::from_millis(ms.into()));
+        self.0.imitate(at(now), core::Conditions { round_trip, jitter, loss_percent });
     }
 
     pub fn close(&mut self) {

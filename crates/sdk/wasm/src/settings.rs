@@ -6,7 +6,7 @@ use std::cell::RefCell;
 use tsify::Tsify;
 
 /// Everything that a client needs in order to join. The matchmaker gets it from the HTTP API.
-#[derive(Tsify, Deserialize)]
+#[derive(Tsify, Serialize, Deserialize)]
 #[serde(remote = "protocol::Pass")]
 #[tsify(missing_as_null)]
 struct Pass {
@@ -50,7 +50,7 @@ struct EdgeAddress {
     udp: Option<String>,
 }
 
-#[derive(Tsify, Deserialize)]
+#[derive(Tsify, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct GivenPass(
     #[serde(with = "Pass")]

@@ -7,6 +7,7 @@ mod failover;
 mod guess;
 #[cfg(feature = "test-hooks")]
 mod hooks;
+mod imitation;
 mod parts;
 mod play;
 mod receive;
@@ -20,6 +21,7 @@ pub use smoothness::SeatStats;
 
 use crate::download::Download;
 use crate::hedge::Hedge;
+use crate::imitation::{Arrival, Path};
 use crate::jitter::Jitter;
 use crate::outbox::Outbox;
 use crate::output::{ConnId, Effect, Output};
@@ -173,6 +175,8 @@ pub struct Session {
     /// What takes the place of the route, if the pass is for a broadcast.
     viewer: Option<Box<viewer::Viewer>>,
     smoothness: smoothness::Smoothness,
+    /// What `imitate` has put between the session and its owner.
+    path: Option<Box<Path>>,
     out: Output,
 }
 
@@ -229,6 +233,7 @@ impl Session {
             viewer: (!pass.caches.is_empty())
                 .then(|| viewer::Viewer::new(pass.caches, seed).into()),
             smoothness: Default::default(),
+            path: None,
             out: Output::default(),
         };
         #[cfg(feature = "test-hooks")]
@@ -239,12 +244,15 @@ impl Session {
 
     /// Takes the next piece of network I/O that the owner must do.
     pub fn next_effect(&mut self) -> Option<Effect> {
-        self.out.effects.pop_front()
+        match &mut self.path {
+            None => self.out.effects.pop_front(),
+            Some(path) => path.next_effect(self.out.last_sent, &mut self.out.effects),
+        }
     }
 
     /// Whether [`next_effect`](Self::next_effect) has anything to return.
     pub fn has_effects(&self) -> bool {
-        !self.out.effects.is_empty()
+        !self.out.effects.is_empty() || self.path.as_ref().is_some_and(|path| path.has_effects())
     }
 
     /// Returns the oldest unread notice. If thousands go unread, the oldest are dropped.
@@ -255,6 +263,9 @@ impl Session {
     /// Reports that a connection has been established. Outside a [`browser`](Config::browser) this is
     /// optional, and gives the attempt a longer timeout.
     pub fn connected(&mut self, now: Time, conn: ConnId) {
+        if self.holds_back(now, conn, || Arrival::Connected) {
+            return;
+        }
         if !self.config.browser {
             return self.route.connected(now, conn);
         }
@@ -267,11 +278,16 @@ impl Session {
     /// session from dialling another edge just yet, which in a mass failover would double the
     /// handshakes.
     pub fn answered(&mut self, now: Time, conn: ConnId) {
-        self.route.answered(now, conn);
+        if !self.holds_back(now, conn, || Arrival::Answered) {
+            self.route.answered(now, conn);
+        }
     }
 
     /// Reports that a connection has ended, or could not be made.
     pub fn closed(&mut self, now: Time, conn: ConnId) {
+        if self.holds_back(now, conn, || Arrival::Closed) {
+            return;
+        }
         self.drop_conn(now, conn);
         self.tick(now);
     }
@@ -351,6 +367,7 @@ impl Session {
 
     /// Runs the timers. Call it at `deadline`, after passing in whatever has been received.
     pub fn tick(&mut self, now: Time) {
+        self.take_arrivals(now);
         if self.state != SessionState::Receiving {
             return;
         }
@@ -405,7 +422,7 @@ impl Session {
         };
         let ping = self.player_conn().map_or(Time::NEVER, |_| self.out.last_sent + PING_AFTER);
         let outbox = self.acting_conn().map_or(Time::NEVER, |_| self.outbox.deadline());
-        route.min(ping).min(outbox)
+        route.min(ping).min(outbox).min(self.path.as_ref().map_or(Time::NEVER, |it| it.deadline()))
     }
 
     fn player_conn(&self) -> Option<ConnId> {

@@ -2,6 +2,7 @@
 
 use super::{Position, Session, SessionState};
 use crate::download::Download;
+use crate::imitation::Arrival;
 use crate::output::ConnId;
 use crate::route::PROBE_TOKEN;
 use crate::trace::Trace;
@@ -40,6 +41,9 @@ impl Session {
     /// Passes in bytes that a connection has received. They may begin and end anywhere in a
     /// message.
     pub fn received(&mut self, now: Time, conn: ConnId, bytes: &[u8]) {
+        if self.holds_back(now, conn, || Arrival::Bytes(bytes.into())) {
+            return;
+        }
         self.route.heard(now, conn);
         let Some(mut joined) = self.partial(conn).map(std::mem::take) else { return };
         let mut rest = bytes;

@@ -108,3 +108,20 @@ fn csharp_plays_on_its_own_sockets_records_the_match_and_finds_each_fault_in_a_g
     }
     assert_eq!(lines(run(&["check", &file, &recordings[0]])), [status.id.to_string()]);
 }
+
+#[test]
+fn csharp_plays_a_local_match_whose_replay_the_command_verifies() {
+    let running = start(Transport::Tcp);
+    compile_csharp(&running, "Local", &["crates/server/cli/tests/clients/Local.cs"]);
+    let file = running.dir.path().join("local.replay").display().to_string();
+    let said = lines(spawn(csharp_command(&running, "Local", &[&file])));
+    assert!(said[0].starts_with("`turn_hz` is 0"), "{said:?}");
+    assert_eq!(said[1], "the match has no free seat 1");
+    assert!(said.contains(&"far".into()), "{said:?}");
+    let replay = Replay::read(&std::fs::read(&file).unwrap(), BODY_BYTES_MAX).unwrap();
+    assert_eq!(replay.turns().flat_map(|turn| turn.inputs()).count(), 2);
+    assert!(replay.is_complete() && replay.result().is_some());
+    let mut verify = Command::new(env!("CARGO_BIN_EXE_ironfield"));
+    verify.args(["replay", "verify", &file]);
+    lines(spawn(verify));
+}

@@ -1,0 +1,3 @@
+//! The module that the feature `local` makes.
+
+use ironfield_client_wasm as _;
