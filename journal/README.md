@@ -123,6 +123,8 @@ before the first release.
 | [sdk-packages](sdk-packages.md) | What the SDKs make public, how they are packaged, and a real game as a test. |
 | [web](web.md) | The browser SDK began as a port, held to the Rust one by shared vectors. |
 | [one-client](one-client.md) | The browser SDK runs the Rust client's core as WebAssembly. |
+| [platforms](platforms.md) | Zig builds every desktop's library on Linux, and one match is played from the packages. |
+| [local-play](local-play.md) | A local match runs the servers' own room, and a bad network is imitated inside the session. |
 | [hidden-tabs](hidden-tabs.md) | In a hidden tab, a worker keeps time for the client and the runner. |
 
 ## Matches and the API
