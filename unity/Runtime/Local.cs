@@ -17,7 +17,7 @@ namespace Ironfield
         /// <exception cref="IronfieldException">The settings are not valid.</exception>
         public static Client Local(string specJson)
         {
-            fixed (byte* spec = Native.ToCString(specJson)) return new Client(Native.ironfield_local(spec, null));
+            fixed (byte* spec = Native.ToCString(specJson)) return new Client(Native.ironfield_local(spec));
         }
 
         /// <summary>Returns a client for another seat of this local match, for a bot or a second player at this screen.</summary>

@@ -305,17 +305,17 @@ namespace Ironfield
 
         /// <summary>
         ///  Starts a match that needs no server, for a tutorial or offline play, and takes its first seat. `spec_json` is like
-        ///  `spec` in the HTTP API, such as `{"seats": 1, "turn_hz": 30}`. `options` may be null. Returns null if an argument is not
+        ///  `spec` in the HTTP API, such as `{"seats": 1, "turn_hz": 30}`. Returns null if that is not
         ///  valid, and `ironfield_error` says why.
         ///
         ///  The game's loop is the same as on a server, and so are the match's rules. It starts as soon as its clients have
         ///  loaded, with its other seats empty. It runs only while a client is polled.
         ///
         ///  # Safety
-        ///  Every string ends with a zero.
+        ///  `spec_json` ends with a zero.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "ironfield_local", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
-        internal static extern ClientHandle ironfield_local(byte* spec_json, NativeOptions* options);
+        internal static extern ClientHandle ironfield_local(byte* spec_json);
 
         /// <summary>
         ///  Returns a client for another seat of this local match, for a bot or for a second player at this screen. Returns null

@@ -2,34 +2,31 @@
 
 use crate::driver::Driver;
 use crate::error::create;
+use crate::handle::IronfieldClient;
 use crate::pointers::read_text;
 use crate::replay::IronfieldReplay;
-use crate::{IronfieldClient, IronfieldOptions, read_options};
 use ironfield_client::protocol::Seat;
-use ironfield_client::{Client, Conditions, LocalError};
+use ironfield_client::{Client, Conditions, Config, LocalError};
 use std::ffi::c_char;
 use std::time::Duration;
 
 /// Starts a match that needs no server, for a tutorial or offline play, and takes its first seat. `spec_json` is like
-/// `spec` in the HTTP API, such as `{"seats": 1, "turn_hz": 30}`. `options` may be null. Returns null if an argument is not
+/// `spec` in the HTTP API, such as `{"seats": 1, "turn_hz": 30}`. Returns null if that is not
 /// valid, and `ironfield_error` says why.
 ///
 /// The game's loop is the same as on a server, and so are the match's rules. It starts as soon as its clients have
 /// loaded, with its other seats empty. It runs only while a client is polled.
 ///
 /// # Safety
-/// Every string ends with a zero.
+/// `spec_json` ends with a zero.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn ironfield_local(
-    spec_json: *const c_char,
-    options: Option<&IronfieldOptions>,
-) -> *mut IronfieldClient {
+pub unsafe extern "C" fn ironfield_local(spec_json: *const c_char) -> *mut IronfieldClient {
     // SAFETY: as the caller promises.
-    let (spec, options) = unsafe { (read_text(spec_json), options.map(|it| read_options(it))) };
+    let spec = unsafe { read_text(spec_json) };
     create(|| {
         let spec = ironfield_json::from_slice(spec.unwrap_or_default())
             .map_err(|error| format!("the spec is not valid: {error}"))?;
-        let client = Client::local(spec, options.transpose()?.unwrap_or_default().config);
+        let client = Client::local(spec, Config::default());
         Ok(IronfieldClient::new(client.map_err(|it| it.to_string())?.into()))
     })
 }

@@ -1,6 +1,6 @@
 //! An imitated network path, which holds back what a session sends and receives.
 
-use crate::{ConnId, Effect};
+use crate::output::{ConnId, Effect};
 use ironfield_protocol::Time;
 use std::collections::VecDeque;
 use std::time::Duration;

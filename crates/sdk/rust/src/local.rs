@@ -1,7 +1,7 @@
 //! A match with no server. The rules are those of the servers' own room. This only stands in for what
 //! surrounds a room: it closes the turns on time, keeps them, and speaks the client protocol.
 
-use crate::ConnId;
+use crate::output::ConnId;
 use ironfield_core_room::{Order, Room, RoomEffect, Sequencer, UploadPolicy};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{

@@ -1,6 +1,6 @@
 //! The queues of effects, notices and traces that wait for the session's owner to take them.
 
-use crate::Notice;
+use crate::notice::Notice;
 use crate::trace::Trace;
 use ironfield_protocol::client::{Action, Aside, ClientMessage};
 use ironfield_protocol::lean::{ActionReader, ClientEnd};

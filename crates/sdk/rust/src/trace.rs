@@ -1,6 +1,6 @@
 //! A record of what a session really sent and received, from which a test can check every promise.
 
-use crate::SavedTurn;
+use crate::request::SavedTurn;
 use ironfield_protocol::{Digest, InputSeq, NodeId, StateHash, TurnNumber};
 
 /// One entry of the record, which is kept only if `Config::trace` is set.
