@@ -235,10 +235,13 @@ impl RemovalCase<'_> {
     /// A group is in nobody's report if its other two hosts cannot tell of it. One that has restarted since this
     /// host stopped may have done so with an empty disk, and one that is lost or removed says nothing.
     fn may_hold_a_forgotten_group(&self) -> bool {
+        // Each other host said so while its disk was in no doubt.
+        if self.has_parted_from(|_| true) {
+            return false;
+        }
         let may_have_forgotten = |other: &&NodeId| !self.has_parted_from(|it| it == *other);
         let since =
             self.restarted.iter().map(|hosts| hosts.iter().filter(may_have_forgotten).count());
-        let since = since.chain(self.has_parted_from(|_| true).then_some(0));
         // Its lists leave out the hosts that it had given up on by then.
         let before = self.views_of(self.host).map(|it| it.partners_given_up as usize).max();
         since.min().is_none_or(|since| since + before.unwrap_or(0) > FORGETFUL_MAX)

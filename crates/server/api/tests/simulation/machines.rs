@@ -207,6 +207,29 @@ fn silence_alone_accepts_no_loss_and_a_minority_removes_nobody() {
 }
 
 #[test]
+fn a_host_that_dies_while_it_is_cut_off_with_another_is_removed_once_that_is_back() {
+    story(&[], async |world| {
+        world.cut_off([HOSTS[0], HOSTS[1]].into());
+        sleep(REMOVE_AFTER).await;
+        let has_group_without = |host: NodeId, other| {
+            let replicas = Vec::from_iter(
+                world.lock().hosts[&host]
+                    .core
+                    .active_replicas()
+                    .map(|it| it.log.committed_voters()),
+            );
+            replicas.iter().any(|voters| !voters.contains(&other))
+        };
+        let (dying, _) = [(HOSTS[0], HOSTS[1]), (HOSTS[1], HOSTS[0])]
+            .into_iter()
+            .find(|&(a, b)| has_group_without(a, b))
+            .unwrap();
+        destroy(world, &[dying]);
+        world.cut_off([].into());
+    });
+}
+
+#[test]
 fn one_destroyed_machine_beside_a_silent_one_seals_nothing() {
     story(&[], async |world| {
         destroy(world, &[HOSTS[0]]);
