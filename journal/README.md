@@ -44,6 +44,7 @@ before the first release.
 | [dead-machines](dead-machines.md) | A cell removes a silent host, gives new ones their ids, and gives data up only for a machine that is destroyed. |
 | [decommission](decommission.md) | The cell itself removes a host that is to leave, and its id can be used again. |
 | [admission](admission.md) | A cell takes only what it could carry with one machine gone. |
+| [balance](balance.md) | The lowest host moves replicas, leaders and then players to where there is less work. |
 | [zones](zones.md) | A zone is lost like one machine, and may return on blank disks. |
 | [regions](regions.md) | A cell may span three regions, and a failover costs six round trips. |
 | [three-replicas](three-replicas.md) | A group has three replicas and not five, and a match never leaves its group. |

@@ -288,6 +288,11 @@ pub enum ServerMessage<'a> {
     },
     /// How each seat is doing, in order. It comes about every 5 s. Before version 3 it needs [`Aside::WantPings`].
     Pings(Vec<SeatPing>),
+    /// Gives a player a new home, to even out the edges' load. Only a player that speaks version 3 is sent it.
+    Home {
+        /// The edges as a pass would list them, with the new home first.
+        edges: Vec<EdgeAddress>,
+    },
 }
 
 /// One seat of a `Pings`.

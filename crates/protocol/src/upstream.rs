@@ -235,7 +235,8 @@ pub enum ToHost<'a> {
     /// A player's game says that it has been this many turns behind. It is ignored unless this feed holds the seat.
     Lag { needs: Needs<4>, feed: FeedId, seat: Seat, turns: u16 },
     /// How promptly this edge's thread runs. It goes to the hosts of its own cell, with each ping.
-    Beats { needs: Needs<4>, beats: Beats },
+    /// `player_turns` counts the turns that it has ever written to players.
+    Beats { needs: Needs<4>, beats: Beats, player_turns: u64 },
 }
 
 /// A message from a host to an edge.
@@ -366,6 +367,8 @@ pub enum ToEdge<'a> {
     Sealed { needs: Needs<4>, feed: FeedId, turns: TurnNumber },
     /// Most hosts find these nodes slow, and this edge's own is among them if `is_own`. It is repeated with each `Pong`.
     Shunned { needs: Needs<4>, nodes: Vec<NodeId>, is_own: bool },
+    /// The edge has more than its share. It should send each of these nodes players that get so many turns a second.
+    Rehome { needs: Needs<4>, shares: Vec<(NodeId, u32)> },
 }
 
 /// Why a host closed a feed.

@@ -13,7 +13,7 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{- $release := .root.Release }}
 {{- $own := get $values .role }}
 {{- $isHost := eq .role "host" }}
-{{- $forHosts := list "--archive" "--avoid-leading" "--cohort-seats" "--compact-every-s" "--disband-after-s" "--disk-reserve-mib" "--failure-timeout-ms" "--linger-s" "--peer-address" "--periodic-uploads" "--record-due-within-s" "--remove-after-s" "--replace-after-s" "--retention-days" "--rooms-max" "--rooms-per-group" "--sync-batch-us" }}
+{{- $forHosts := list "--archive" "--avoid-leading" "--balance-after-s" "--cohort-seats" "--compact-every-s" "--disband-after-s" "--disk-reserve-mib" "--failure-timeout-ms" "--linger-s" "--no-balancing" "--peer-address" "--periodic-uploads" "--record-due-within-s" "--remove-after-s" "--replace-after-s" "--retention-days" "--rooms-max" "--rooms-per-group" "--sync-batch-us" }}
 {{- $name := printf "%s-%s-%s" $release.Name .number .role }}
 {{- $labels := include "ironfield.labels" .root | fromYaml | merge (dict "app.kubernetes.io/component" .role "ironfield/cell" .number) | toJson }}
 {{- $confined := dict "allowPrivilegeEscalation" false "readOnlyRootFilesystem" true "capabilities" (dict "drop" (list "ALL")) | toJson }}

@@ -198,6 +198,8 @@ pub struct Stats {
     pub standby_pushes: u64,
     /// Turns that were sent to standbys, for either reason.
     pub standby_turns: u64,
+    /// Players that were given a new home, to even out the load.
+    pub players_rehomed: u64,
     /// The thread's processor time in microseconds, which the driver fills in.
     pub processor_us: u64,
     /// The time that went to tasks other than players' inputs and turns.

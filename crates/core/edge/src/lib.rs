@@ -84,6 +84,8 @@ pub struct Edge {
     strain: strain::Strain,
     pairing: pairing::Pairing,
     alternatives: alternatives::Alternatives,
+    /// The players that have yet to be told of a new home, each with the serial number of its claim.
+    rehoming: Vec<(ConnId, u64, NodeId)>,
     advice: advice::Advice,
     lines: client::lines::Lines,
     draining: bool,
@@ -122,6 +124,7 @@ impl Edge {
             strain: strain::Strain::default(),
             pairing: pairing::Pairing::default(),
             alternatives: alternatives::Alternatives::default(),
+            rehoming: Vec::new(),
             advice: advice::Advice::default(),
             lines: Default::default(),
             draining: false,

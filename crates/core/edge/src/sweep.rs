@@ -116,6 +116,7 @@ impl Edge {
             self.expire(now);
             self.ask_about_leaderless_groups(now);
             self.tell_of_alternatives(now);
+            self.rehome_players(now);
             self.revise_advice(now);
         }
     }

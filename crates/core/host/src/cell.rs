@@ -8,6 +8,7 @@
 
 pub mod admissions;
 pub mod ages;
+pub mod balance;
 pub mod contact;
 pub mod decisions;
 pub mod departures;
@@ -16,6 +17,7 @@ pub mod formats;
 pub mod incarnation;
 mod issued_ids;
 mod issuer;
+pub mod moves;
 pub mod placement;
 pub mod reach;
 pub mod register;

@@ -3,6 +3,7 @@
 
 mod allocation;
 mod api;
+mod balancing;
 mod departures;
 mod disbanding;
 mod doubts;
@@ -105,6 +106,7 @@ impl Host {
             logged_matches: LoggedMatches::default(),
             unsaved_orders: Vec::new(),
             lookups: Lookups::default(),
+            balancing: Default::default(),
             last_tick: now,
             is_removed: false,
             disk_checked_by: Default::default(),

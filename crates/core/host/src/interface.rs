@@ -50,6 +50,10 @@ pub struct Config {
     pub failure_timeout: Duration,
     /// A host that has been silent this long is given up, and its replicas are made elsewhere.
     pub replace_after: Duration,
+    /// Load is evened out once the cell has this many matches, or this many players are to be moved. With `None` it never is.
+    pub balance_from: Option<u32>,
+    /// Groups move only once the load has been uneven for this long, in a calm cell.
+    pub balance_after: Duration,
     /// How long turns stay in the shared log before they are compacted into a segment.
     pub compact_every: Duration,
     /// A compaction moves a table's rows out of the checkpoint, and into a tablet, once it has this many.
@@ -91,6 +95,8 @@ impl Config {
             rooms_max: 30_000,
             failure_timeout: Duration::from_millis(100),
             replace_after: Duration::from_secs(60),
+            balance_from: Some(50),
+            balance_after: Duration::from_secs(10),
             compact_every: Duration::from_secs(30),
             tablet_rows_min: 2048,
             linger: Duration::from_secs(60),
@@ -414,6 +420,9 @@ pub struct Stats {
     pub snapshots_rejected: u64,
     pub segments_repaired: u64,
     pub replicas_replaced: u64,
+    /// The moves that this host has made, as a group's leader, to even out the load.
+    pub replicas_moved: u64,
+    pub leaders_moved: u64,
     pub matches_archived: u64,
     /// Matches that were cut off at the end of a hold.
     pub matches_cut_off: u64,

@@ -11,6 +11,7 @@ mod hearing;
 mod hold;
 mod inbox;
 mod maintenance;
+mod moves;
 mod officials;
 pub mod pages;
 mod receipts;

@@ -3,6 +3,7 @@
 use crate::cell::ages::Age;
 use crate::cell::contact::Probe;
 use crate::cell::incarnation::Incarnation;
+use crate::cell::moves::{LedGroup, Move};
 use crate::cell::reach::Edges;
 use crate::cell::register::Register;
 use crate::cell::status::{Status, Support};
@@ -27,6 +28,7 @@ use ironfield_protocol::format::{Format, FormatError, Needs, OptionalSince, Sinc
 use ironfield_protocol::{Digest, FoundingId, GroupId, MatchId, NodeId};
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// The content of one frame from one host to another.
 pub type PeerFrame<'a> = (Sender, PeerMessage<'a>);
@@ -102,6 +104,20 @@ pub enum PeerMessage<'a> {
         beats: Beats,
         accused: Vec<NodeId>,
     },
+    /// The planner asks for `GroupsLed`.
+    DescribeGroups {
+        needs: Needs<4>,
+        round: u64,
+    },
+    GroupsLed {
+        needs: Needs<4>,
+        round: u64,
+        groups: Vec<LedGroup>,
+    },
+    /// The planner's orders.
+    Moves(Needs<4>, BTreeMap<GroupId, Move>),
+    /// The leader of this group is about to add the receiver as a learner, only to even out the load.
+    MovingIn(Needs<4>, GroupId),
 }
 
 /// A message about the timelines of one group's matches.

@@ -60,6 +60,13 @@ pub struct NodeLimits {
     pub has_own_cores: bool,
 }
 
+impl NodeLimits {
+    /// The thousandths of a core that it may use, in whichever format it has said so.
+    pub fn processor(&self) -> u64 {
+        if self.millicores > 0 { self.millicores } else { 1000 * self.cores }
+    }
+}
+
 /// What a node spends on live matches. Processor time is in thousandths of a core.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Effort {

@@ -134,6 +134,17 @@ impl Standby {
         self.locate_primary();
     }
 
+    /// Puts `edges` ahead of those that are known, so that the first is the client's home from now on.
+    pub fn rehome(&mut self, now: Time, edges: &[EdgeAddress]) {
+        let known = std::mem::take(&mut self.edges).into_iter().map(|edge| edge.address);
+        let rest = Vec::from_iter(known.filter(|old| edges.iter().all(|it| it.node != old.node)));
+        self.learn(&[edges, &rest].concat());
+        self.return_home_at = Time::NEVER;
+        if self.ready.as_ref().is_some_and(|ready| self.is_home(ready.node)) {
+            self.return_home_at = now + self.some_ms(RETURN_HOME_MS);
+        }
+    }
+
     fn locate_primary(&mut self) {
         self.primary_at =
             self.edges.iter().position(|edge| Some(edge.address.node) == self.primary);

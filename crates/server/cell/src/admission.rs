@@ -269,6 +269,7 @@ impl CellMonitor {
         gauge!("ironfield_cell_spectators_ratio").set(
             promised.spectator_packets as f64 / as_gauge(capacity.spectator_packets_max).max(1.0),
         );
+        gauge!("ironfield_cell_skew_ratio").set(capacity.headroom.skew_percent as f64 / 100.0);
         gauge!("ironfield_cell_busy_ratio").set(self.busy_ratio().unwrap_or_default());
     }
 

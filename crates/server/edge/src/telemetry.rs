@@ -37,7 +37,7 @@ edge_metrics! {
     counters: player_turns, turns_received, inputs_taken, inputs_refused, pages_received, snapshots_received,
         feeds_opened, welcomed, unreachable, overloaded, rejected, relays_sought, turns_relayed,
         turns_overdue, evicted, reads_throttled, standby_fetches,
-        standby_pushes, standby_turns, players_silent;
+        standby_pushes, standby_turns, players_silent, players_rehomed;
 }
 
 pub fn publish(before: Stats, after: Stats, longest_slice: Duration) {

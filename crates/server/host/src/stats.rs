@@ -24,7 +24,7 @@ const LEVELS: &[(&str, Read)] = named!("":
 
 const COUNTS: &[(&str, Read)] = named!("_total":
     turns_saved, elections, suspicions, shunnings, handovers, commits, divergences,
-    snapshots_accepted, snapshots_rejected, segments_repaired, replicas_replaced,
+    snapshots_accepted, snapshots_rejected, segments_repaired, replicas_replaced, replicas_moved, leaders_moved,
     matches_archived, matches_cut_off, frames_malformed,
     playerminutes, playerminutes_rough, playerminutes_rough_by_servers,
 );

@@ -42,6 +42,10 @@ pub struct Load {
     /// If set, the only faults are of this gateway. Every client that never dialled it is then a
     /// bystander, and is held to P12 (no missed deadlines elsewhere) from start to end.
     pub failing_gateway: Option<usize>,
+    /// How many hosts join along with the last, and with it. Their edges are in no earlier pass.
+    pub new_hosts: usize,
+    /// From when the load must be even, and stay where it is.
+    pub even_from: Option<Duration>,
 }
 
 impl Load {

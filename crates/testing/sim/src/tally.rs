@@ -41,6 +41,15 @@ const ZERO_UNLESS_RECORDED: [&str; 16] = [
     LATE_IN_A_RETURN,
 ];
 
+/// What the simulator has seen of the moves that even out the load.
+#[derive(Default)]
+pub struct Moves {
+    /// Each machine's counts of moves, which begin again when it restarts.
+    pub counts: BTreeMap<usize, [u64; 3]>,
+    /// Each edge's count of its players' turns, from when the cell had to be even.
+    pub turns: BTreeMap<usize, u64>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
     counts: BTreeMap<&'static str, u64>,

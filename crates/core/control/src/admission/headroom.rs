@@ -2,7 +2,7 @@
 
 use crate::admission::costs::Costs;
 use crate::admission::supply::Supply;
-use ironfield_core_membership::load::{Effort, Load, NodeLoad};
+use ironfield_core_membership::load::{Effort, Load, NodeLimits, NodeLoad};
 use ironfield_protocol::Time;
 use std::time::Duration;
 
@@ -38,6 +38,8 @@ struct Resource {
 pub struct Headroom {
     /// The share of that resource which would be in use with one machine or zone gone.
     pub used_percent: u64,
+    /// The busiest host's share of its processors, in percent of the hosts' mean.
+    pub skew_percent: u64,
     /// The seats at which matches stop, and what stops them.
     pub seats_max: Option<(u64, &'static str)>,
 }
@@ -46,7 +48,11 @@ impl Headroom {
     /// `seats` is the number of seats in the cell's live matches.
     pub fn of(nodes: &[NodeLoad], seats: u64) -> Headroom {
         let resources = Resource::all(nodes, seats);
+        let hosts = || reports(nodes, true);
+        let skew = (100 * as_the_busiest(hosts(), Effort::total, NodeLimits::processor))
+            .checked_div(hosts().map(|it| it.effort.total()).sum());
         Headroom {
+            skew_percent: skew.unwrap_or(100),
             used_percent: resources.iter().filter_map(Resource::used_percent).max().unwrap_or(0),
             seats_max: resources.iter().filter_map(|it| Some((it.seats_max()?, it.name))).min(),
         }
@@ -74,6 +80,29 @@ fn sum(nodes: &[NodeLoad], count: fn(&Load) -> u64) -> u64 {
     nodes.iter().filter_map(|node| node.load.as_deref()).map(count).sum()
 }
 
+/// The loads of the hosts, or of the gateways, that serve or still have work.
+fn reports(nodes: &[NodeLoad], of_hosts: bool) -> impl Iterator<Item = &Load> + Clone {
+    let is_of_kind = move |node: &&NodeLoad| node.info.peer_address.is_some() == of_hosts;
+    let serving = nodes
+        .iter()
+        .filter(is_of_kind)
+        .filter(|it| it.serving || it.load.as_ref().is_some_and(|it| it.effort.total() > 0));
+    serving.filter_map(|node| node.load.as_deref())
+}
+
+/// What these nodes would use together, if each were as busy for its `size` as the busiest. That one runs short first,
+/// so an idle node is no relief until load has moved to it.
+fn as_the_busiest<'a>(
+    nodes: impl Iterator<Item = &'a Load> + Clone,
+    used: fn(Effort) -> u64,
+    size: fn(&NodeLimits) -> u64,
+) -> u64 {
+    let whole = nodes.clone().map(|it| size(&it.limits)).sum::<u64>();
+    let scaled =
+        nodes.clone().filter_map(|it| (used(it.effort) * whole).checked_div(size(&it.limits)));
+    scaled.fold(nodes.map(|it| used(it.effort)).sum(), u64::max)
+}
+
 /// If a node's edge threads wait for a core for longer than they run, something else has filled its machine. They then
 /// have only the time left in which they do neither. On a sound machine they wait for less, and this is zero.
 fn time_on_a_busy_machine(load: &Load) -> u64 {
@@ -83,7 +112,12 @@ fn time_on_a_busy_machine(load: &Load) -> u64 {
 
 impl Resource {
     fn all(nodes: &[NodeLoad], seats: u64) -> [Resource; 5] {
-        let (edge, host) = (sum(nodes, |it| it.effort.edge), sum(nodes, |it| it.effort.host));
+        // Passes send players to gateways first, so hosts and gateways are not compared with each other.
+        let of_each_kind = |used, size| {
+            [true, false].map(|kind| as_the_busiest(reports(nodes, kind), used, size)).iter().sum()
+        };
+        let edge = of_each_kind(|it| it.edge, |it| it.edge_threads);
+        let host = of_each_kind(|it| it.host, |it| it.rooms.min(1));
         let (players, players_now) =
             (sum(nodes, |it| it.effort.players), sum(nodes, |it| it.players));
         // The effort is some seconds old, and the seats have since grown as the players have.
@@ -121,7 +155,7 @@ impl Resource {
             },
             Resource {
                 name: "processors",
-                used: sum(nodes, |it| it.effort.total()),
+                used: of_each_kind(Effort::total, NodeLimits::processor),
                 usable: cores.usable().map(|usable| threads.less_reconnects(usable)),
                 seats,
                 charge: |costs| costs.edge + costs.host,

@@ -31,8 +31,7 @@ impl Supply {
     /// The supply of processor time, in thousandths of a core.
     pub fn of_cores(nodes: &[NodeLoad]) -> Supply {
         Supply::by_machine(nodes, |all| {
-            let millicores =
-                |it: &NodeLimits| if it.millicores > 0 { it.millicores } else { 1000 * it.cores };
+            let millicores = NodeLimits::processor;
             let own = all.iter().filter(|it| it.has_own_cores).map(millicores).sum();
             all.iter().map(millicores).fold(own, u64::max)
         })

@@ -147,6 +147,21 @@ fn seats_stop_where_the_scarcest_resource_could_just_carry_a_failover() {
 }
 
 #[test]
+fn idle_hosts_are_no_relief_until_load_has_moved_to_them() {
+    let headroom = |zones, efforts: &[u64]| {
+        let mut nodes = zoned(zones);
+        for (node, &edge) in nodes.iter_mut().zip(efforts) {
+            load(node).effort = Effort { edge, host: edge / 4, players: edge, ..Effort::default() };
+        }
+        let Headroom { used_percent, skew_percent, seats_max } = Headroom::of(&nodes, 2400);
+        (used_percent, skew_percent, seats_max.unwrap().0)
+    };
+    assert_eq!(headroom("abc", &[800; 3]), (64, 100, 3000));
+    assert_eq!(headroom("abcabc", &[800; 3]), (64, 200, 3000));
+    assert_eq!(headroom("abcabc", &[400; 6]), (32, 100, 6000));
+}
+
+#[test]
 fn seats_stop_while_the_edges_are_short_of_packets() {
     let mut nodes = cell(3, 0);
     let effort = Effort { link: 1000, players: 1000, ..Effort::default() };
@@ -179,7 +194,7 @@ fn the_limit_does_not_rise_until_a_fault_has_been_over_for_a_while() {
 #[test]
 fn a_limit_from_before_a_fault_does_not_bind_a_cell_that_has_gone_idle() {
     let (mut ratchet, mut nodes, start) = (Ratchet::default(), cell(3, 0), Time::ZERO);
-    ratchet.apply(start, &nodes, &mut Headroom { used_percent: 90, seats_max: Some((1, "")) });
+    ratchet.apply(start, &nodes, &mut Headroom { seats_max: Some((1, "")), ..Headroom::default() });
     nodes[1].serving = false;
     let mut idle = Headroom::of(&nodes, 0);
     ratchet.apply(start + Duration::from_secs(3600), &nodes, &mut idle);

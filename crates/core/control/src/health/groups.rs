@@ -56,10 +56,15 @@ impl<'a> Group<'a> {
         self.views.get(&host).is_some_and(takes_part) && !lags
     }
 
-    fn has_enough_current_voters(&self) -> bool {
+    /// A learner is left out, since a whole group has one while a replica moves to even out the load.
+    fn voters(&self) -> Vec<NodeId> {
         let (_, newest) = self.newest();
-        let voters = newest.replicas.len() - newest.learners.len();
-        voters >= CURRENT_VOTERS_MIN && newest.replicas.iter().all(|&host| self.is_current(host))
+        newest.replicas.iter().copied().filter(|it| !newest.learners.contains(it)).collect()
+    }
+
+    fn has_enough_current_voters(&self) -> bool {
+        let voters = self.voters();
+        voters.len() >= CURRENT_VOTERS_MIN && voters.iter().all(|&host| self.is_current(host))
     }
 
     /// The matches that any replica knows, if the group has stopped.
@@ -93,6 +98,11 @@ impl<'a> Group<'a> {
 }
 
 impl Evidence {
+    /// The voters of each group that any host reports.
+    pub(super) fn voters(&self) -> Vec<Vec<NodeId>> {
+        Group::all(self).map(|group| group.voters()).collect()
+    }
+
     /// The status of each group that any host reports.
     pub fn groups(&self) -> Vec<GroupStatus> {
         Group::all(self).map(|group| group.status()).collect()

@@ -19,12 +19,12 @@ pub fn survivable(evidence: &Evidence) -> BTreeSet<&str> {
 }
 
 pub fn any_zone_can_go(evidence: &Evidence) -> Vec<Problem> {
-    let (groups, mut problems) = (evidence.groups(), Vec::new());
+    let (groups, mut problems) = (evidence.voters(), Vec::new());
     for zone in survivable(evidence) {
         let goes = |node: &NodeInfo| zones::of(node) == Some(zone);
         let nodes = evidence.reports.iter().map(|it| &it.status.info);
         let inside = BTreeSet::from_iter(nodes.filter(|node| goes(node)).map(|node| node.id));
-        let shares = groups.iter().map(|it| it.replicas.iter().filter(|id| inside.contains(id)));
+        let shares = groups.iter().map(|it| it.iter().filter(|id| inside.contains(id)));
         let crowded = shares.map(Iterator::count).filter(|&count| count > 1).count() as u64;
         let shortages = [
             (

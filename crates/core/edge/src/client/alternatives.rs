@@ -150,7 +150,11 @@ pub fn move_to(edges: &[OtherEdge], first: usize) -> ServerMessage<'static> {
     let mut best: Vec<_> = rest.iter().chain(before).collect();
     // As in a pass, gateways come first.
     best.sort_by_key(|edge| !edge.is_gateway);
+    ServerMessage::Move { edges: listed(best.into_iter()) }
+}
+
+/// The addresses of as many of these edges as a client keeps.
+pub fn listed<'a>(edges: impl Iterator<Item = &'a OtherEdge>) -> Vec<EdgeAddress> {
     let mut is_listed = EdgeAddress::first_of_each_transport(LISTED_MAX);
-    let edges = best.iter().map(|it| &it.address).filter(|it| is_listed(it)).cloned().collect();
-    ServerMessage::Move { edges }
+    edges.map(|it| &it.address).filter(|it| is_listed(it)).cloned().collect()
 }

@@ -10,6 +10,7 @@ pub mod leaving;
 pub mod lines;
 mod outgoing;
 mod parts;
+pub mod rehoming;
 mod revocation;
 pub mod signals;
 pub mod standby;

@@ -153,9 +153,9 @@ impl Upstream {
     }
 
     /// Reports the thread's beats with the next batch, if the host is in the edge's own cell, `home`.
-    pub fn report(&mut self, beats: Beats, home: CellId) {
+    pub fn report(&mut self, beats: Beats, player_turns: u64, home: CellId) {
         if let Some(needs) = Needs::met_by(self.format).filter(|_| self.cell == home) {
-            self.send(&ToHost::Beats { needs, beats });
+            self.send(&ToHost::Beats { needs, beats, player_turns });
         }
     }
 

@@ -40,6 +40,7 @@ impl Edge {
             ToEdge::Suspects { node } => {
                 self.advice.note_suspect(now, node);
                 self.on_suspected(now, node);
+                self.stop_rehoming();
                 return Ok(());
             }
             ToEdge::Disbanded { group } => {
@@ -58,6 +59,11 @@ impl Edge {
             }
             ToEdge::Shunned { nodes, is_own, .. } => {
                 self.on_shunned(now, &nodes, is_own);
+                self.stop_rehoming();
+                return Ok(());
+            }
+            ToEdge::Rehome { shares, .. } => {
+                self.choose_players_to_rehome(shares);
                 return Ok(());
             }
             // A follower that relays a feed's turns tells of its revocations and withdrawals too.
@@ -223,6 +229,7 @@ impl Edge {
             | ToEdge::Pong { .. }
             | ToEdge::Paths { .. }
             | ToEdge::Shunned { .. }
+            | ToEdge::Rehome { .. }
             | ToEdge::NeedsVersion2 { .. }
             | ToEdge::Revoked { .. }
             | ToEdge::SnapshotWithdrawn { .. }

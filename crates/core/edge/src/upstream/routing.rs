@@ -91,7 +91,9 @@ impl Edge {
         };
         if self.beats.take_news() {
             let (beats, home) = (self.beats.latest(), self.settings.cell);
-            self.upstreams.values_mut().for_each(|upstream| upstream.report(beats, home));
+            self.upstreams
+                .values_mut()
+                .for_each(|upstream| upstream.report(beats, self.counts.player_turns, home));
         }
         for (&host, upstream) in &mut self.upstreams {
             if upstream.is_dead(now) {
@@ -105,7 +107,7 @@ impl Edge {
             }
             let is_own = Some(host) == self.settings.own_host;
             if upstream.ping(now, self.settings.cell) {
-                upstream.report(self.beats.latest(), self.settings.cell);
+                upstream.report(self.beats.latest(), self.counts.player_turns, self.settings.cell);
             }
             let is_vouched_for = now < self.routing.vouched_for_until
                 && upstream.cell == self.settings.cell

@@ -1,6 +1,9 @@
 //! What version 3 implies, and who is sent lean turns.
 
 use crate::rig::*;
+use ironfield_core_edge::OtherEdge;
+use ironfield_protocol::EdgeAddress;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::lean::{self, ClientEnd};
 
 const ORDER: &[u8] = b"send all the workers to the rich mine";
@@ -188,4 +191,33 @@ fn a_lean_action_before_version_3_and_an_undated_leave_in_it_are_malformed() {
     rig.acts(newer, Action::Leave);
     rig.wait_ms(20);
     assert_eq!([older, newer].map(|it| rig.clients[it].bye()), [Some(CloseReason::Malformed); 2]);
+}
+
+#[test]
+fn players_that_can_be_given_a_new_home_are_until_the_share_is_full() {
+    let mut rig = Rig::new();
+    let edge = |node| OtherEdge {
+        address: EdgeAddress { node: NodeId(node), tcp: Some(String::new()), ..Default::default() },
+        is_serving: node != 6,
+        is_gateway: false,
+    };
+    rig.edge.set_other_edges(rig.now, [4, 5, 6, 7].map(edge).into());
+    let older = rig.player(0, 0);
+    rig.version = VERSION_3;
+    let (spectator, player) = (rig.spectator(Start::Turn(0)), rig.player(1, 0));
+    rig.wait_ms(100);
+    let mut order = |node, turns_per_s| {
+        let (needs, shares) =
+            (Needs::met_by(Format::NEWEST).unwrap(), vec![(NodeId(node), turns_per_s)]);
+        rig.host_says(0, &ToEdge::Rehome { needs, shares });
+        rig.wait_ms(100);
+        let homes = |message| match message {
+            ServerMessage::Home { edges } => Some(Vec::from_iter(edges.iter().map(|it| it.node.0))),
+            _ => None,
+        };
+        [older, spectator, player].map(|client| rig.clients[client].pick(homes).concat())
+    };
+    assert!(order(5, 2).concat().is_empty(), "the share is too small for a player");
+    assert!(order(6, 100).concat().is_empty(), "that edge does not serve");
+    assert_eq!(order(5, 100), [vec![], vec![], vec![5, 7, 4]]);
 }

@@ -175,6 +175,17 @@ pub fn crowding(cell: &Cell, voters: &[NodeId]) -> Option<NodeId> {
     })
 }
 
+/// Whether a group's replicas would be at least as far apart with the one on `from` moved to `to`. The new one must also
+/// be allowed beside all of them, since the old one goes last.
+pub fn is_as_safe(cell: &Cell, voters: &[NodeId], from: NodeId, to: NodeId) -> bool {
+    let staying = Vec::from_iter(voters.iter().copied().filter(|&host| host != from));
+    let of = |beside: &[NodeId], host| closeness(cell, beside, &cell.get(host)?.member);
+    let is_no_closer = |(old, new): ((bool, bool), (bool, bool))| new.0 <= old.0 && new.1 <= old.1;
+    voters.contains(&from)
+        && of(&staying, from).zip(of(&staying, to)).is_some_and(is_no_closer)
+        && of(voters, to).is_some()
+}
+
 /// Whether that voter is in the zone of another.
 pub fn shares_a_zone(cell: &Cell, voters: &[NodeId], host: NodeId) -> bool {
     let zone = |host| cell.get(host).map(|peer| &peer.member.zone);

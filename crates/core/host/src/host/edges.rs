@@ -86,7 +86,9 @@ impl Host {
                 self.cx.out.edge(edge, &ToEdge::Pong { connected });
                 self.tell_of_shunned(edge);
             }
-            Ok(ToHost::Beats { beats, .. }) => self.on_edge_beats(edge, beats),
+            Ok(ToHost::Beats { beats, player_turns, .. }) => {
+                self.on_edge_beats(edge, beats, player_turns)
+            }
             Ok(ToHost::Late) => cx.out.edge(edge, &cx.reach.on_late(edge, cx.now)),
             Ok(ToHost::Heartbeat) => {
                 if let Some(origin) = cx.feeds.origin_of(edge) {

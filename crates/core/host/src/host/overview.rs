@@ -130,7 +130,8 @@ impl Host {
         let sealed_matches = replicas.iter().filter_map(unarchived).flatten().collect();
         let cx = &self.cx;
         groups.sort_unstable_by_key(|group| group.id);
-        let caught_up = groups.iter().all(|group| group.role != Role::Recovering);
+        let is_needed = |group: &&GroupView| self.balancing.expected != Some(group.id);
+        let caught_up = groups.iter().filter(is_needed).all(|group| group.role != Role::Recovering);
         let ready = caught_up
             && cx.cell.has_seen_its_key_group_led()
             && cx.cell.is_connected(cx.now)

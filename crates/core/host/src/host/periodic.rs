@@ -78,6 +78,7 @@ impl Host {
             self.broadcast_register();
             self.share_tombstones();
             self.review_uploader();
+            self.balance_load();
             self.tidy_disk();
         }
     }
@@ -92,6 +93,9 @@ impl Host {
     }
 
     fn report_status(&mut self) {
+        self.balancing
+            .expected
+            .take_if(|id| self.replicas.get(*id).and_then(Replica::active).is_some());
         let cx = &self.cx;
         let mut stats = Stats {
             groups_led: 0,
@@ -110,11 +114,13 @@ impl Host {
             ..cx.stats
         };
         let (mut load, mut turns_per_s, mut groups_leaderless, mut uploading) = (0, 0, 0, 0u32);
-        for (_, replica) in self.replicas.iter() {
+        for (id, replica) in self.replicas.iter() {
             let Replica::Active(group) = replica else {
                 match replica.sealed() {
                     Some(sealed) => stats.rooms_unarchived += sealed.unarchived().count() as u64,
-                    None => stats.groups_recovering += 1,
+                    None => {
+                        stats.groups_recovering += u64::from(self.balancing.expected != Some(id))
+                    }
                 }
                 continue;
             };
@@ -122,8 +128,8 @@ impl Host {
             if let Some(leader) = group.leader() {
                 let is_short = consensus.members.voters.len() < REPLICAS;
                 stats.groups_led += 1;
-                stats.groups_degraded +=
-                    u64::from(is_short || consensus.stragglers(cx).next().is_some());
+                let lags = consensus.stragglers(cx).any(|host| !leader.is_moving_to(host));
+                stats.groups_degraded += u64::from(is_short || lags);
                 stats.rooms_led += rooms;
                 stats.rooms_unarchived += leader.unarchived() as u64;
                 stats.rooms_on_hold += leader.rooms_on_hold() as u64;

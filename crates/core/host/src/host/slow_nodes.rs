@@ -17,12 +17,13 @@ impl Host {
         self.cx.beats.sleep(now, until);
     }
 
-    pub(super) fn on_edge_beats(&mut self, edge: EdgeId, beats: Beats) {
+    pub(super) fn on_edge_beats(&mut self, edge: EdgeId, beats: Beats, player_turns: u64) {
         // Only a review forgets old reports, and an earlier format has none.
         if let Some(Origin::Node(node)) = self.cx.feeds.origin_of(edge)
             && Needs::<4>::met_by(self.cx.formats.in_use).is_some()
         {
             self.cx.cell.shunning.on_beats(self.cx.now, node, Thread::Edge(edge), beats);
+            self.balancing.players.on_report(self.cx.now, edge, node, player_turns);
         }
     }
 

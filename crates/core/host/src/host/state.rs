@@ -1,6 +1,8 @@
 //! What a host holds. The other files of `host` act on it, each for one concern.
 
 use crate::api::call::{CallId, Refusal};
+use crate::cell::balance::players::PlayerBalance;
+use crate::cell::moves::LedGroup;
 use crate::context::Context;
 use crate::group::vintage::WholeMarks;
 use crate::host::replicas::Replicas;
@@ -32,6 +34,7 @@ pub struct Host {
     pub(super) logged_matches: LoggedMatches,
     pub(super) unsaved_orders: Vec<UnsavedOrder>,
     pub(super) lookups: Lookups,
+    pub(super) balancing: Balancing,
     pub(super) last_tick: Time,
     /// Whether the cell has removed the host of this disk.
     pub(super) is_removed: bool,
@@ -62,6 +65,20 @@ pub struct Founding {
 
     /// The founding that each host has named while this one was blank, and when it last did.
     pub(super) shown: BTreeMap<NodeId, (Option<FoundingId>, Time)>,
+}
+
+/// What a host keeps in order to even out the cell's load. All but `expected` is the planner's.
+#[derive(Default)]
+pub struct Balancing {
+    pub(super) round: u64,
+    /// The hosts' answers in this round, and the groups of the last whole one.
+    pub(super) answers: BTreeMap<NodeId, Vec<LedGroup>>,
+    pub(super) known: BTreeSet<GroupId>,
+    /// Since when there have been groups to move, and when there last were.
+    pub(super) uneven: Option<(Time, Time)>,
+    pub(super) players: PlayerBalance,
+    /// The group of which a replica is moving here. Nothing needs that yet, so it does not count as recovering.
+    pub(super) expected: Option<GroupId>,
 }
 
 /// When each periodic task is next due.

@@ -89,28 +89,45 @@ impl Leading<'_> {
         }
     }
 
+    fn is_ready_to_lead(&self, host: NodeId) -> bool {
+        host != self.cx.me()
+            && self.consensus.keeps_up(host, self.cx.now)
+            && !self.cx.failure_detector.is_suspected(host)
+    }
+
+    fn answers_slowly(&self, host: NodeId) -> bool {
+        let quorum = self.cx.cell.quorum_response_time(self.cx.now, &self.consensus.members);
+        self.cx.cell.response_time(host) > quorum + NEGLIGIBLE
+    }
+
+    /// Whether the group would be handed to that voter now, if that were its home.
+    pub(super) fn would_return_to(&self, home: NodeId) -> bool {
+        let (cell, now) = (&self.cx.cell, self.cx.now);
+        if !self.is_ready_to_lead(home) {
+            return false;
+        }
+        if self.answers_slowly(home) || cell.sync_time(home) > HOME_SYNC_MAX {
+            cov_mark::hit!(home_is_too_slow_to_lead);
+            return false;
+        }
+        if self.cx.reach.would_lose_an_edge(home) {
+            cov_mark::hit!(an_edge_cannot_hear_the_home);
+            return false;
+        }
+        let has_stalled = self.cx.failure_detector.was_suspected_within(home, SETTLED_AFTER, now);
+        let is_catching_up = self.cx.catch_up.get(&home).is_some_and(|it| it.is_in_use(now));
+        cell.is_settled(now, home) && !has_stalled && !is_catching_up
+    }
+
     /// The replica to hand over to, if any would be an improvement.
     fn successor(&self, reason: Reason) -> Option<NodeId> {
         let (cell, now, members) = (&self.cx.cell, self.cx.now, &self.consensus.members);
-        let detector = &self.cx.failure_detector;
-        let is_ready = |&host: &NodeId| {
-            host != cell.me && self.consensus.keeps_up(host, now) && !detector.is_suspected(host)
-        };
-        let is_slow =
-            |host| cell.response_time(host) > cell.quorum_response_time(now, members) + NEGLIGIBLE;
+        let is_ready = |&host: &NodeId| self.is_ready_to_lead(host);
+        let is_slow = |host| self.answers_slowly(host);
         if reason == Reason::Rebalance {
-            let home = preferred_leader(&members.voters, cell).filter(is_ready)?;
-            if is_slow(home) || cell.sync_time(home) > HOME_SYNC_MAX {
-                cov_mark::hit!(home_is_too_slow_to_lead);
-                return None;
-            }
-            if self.cx.reach.would_lose_an_edge(home) {
-                cov_mark::hit!(an_edge_cannot_hear_the_home);
-                return None;
-            }
-            let has_stalled = detector.was_suspected_within(home, SETTLED_AFTER, now);
-            let is_catching_up = self.cx.catch_up.get(&home).is_some_and(|it| it.is_in_use(now));
-            return (cell.is_settled(now, home) && !has_stalled && !is_catching_up).then_some(home);
+            let is_due = now >= self.leader.maintenance.goes_home_from;
+            return preferred_leader(&members.voters, cell)
+                .filter(|&it| is_due && self.would_return_to(it));
         }
         // Hosts whose disks are all about as slow would otherwise pass the group round and round.
         let is_any_help = |&host: &NodeId| match reason {
@@ -145,7 +162,7 @@ impl Leading<'_> {
 
 /// The first voter in the order of succession that does not avoid leading, or else the first of
 /// all.
-fn preferred_leader(voters: &[NodeId], cell: &Cell) -> Option<NodeId> {
+pub(super) fn preferred_leader(voters: &[NodeId], cell: &Cell) -> Option<NodeId> {
     voters
         .iter()
         .copied()

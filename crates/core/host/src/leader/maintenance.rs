@@ -2,14 +2,17 @@
 //! and disbanding an empty group.
 
 use crate::api::call::Health;
+use crate::cell::moves::Move;
 use crate::cell::placement;
 use crate::group::command::{Command, Slot};
 use crate::group::state::Hosted;
+use crate::leader::moves::work_of;
 use crate::leader::state::{Leading, Retirement};
 use crate::raft::members::{Change, REPLICAS};
 use ironfield_core_room::Sequencer;
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::{MatchId, NodeId, Time};
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
@@ -39,6 +42,11 @@ impl super::Leader {
         self.maintenance.unarchived
     }
 
+    /// Whether a replica is moving to that host, to even out the load.
+    pub fn is_moving_to(&self, host: NodeId) -> bool {
+        matches!(self.maintenance.moving, Some(Move::Replica { to, .. }) if to == host)
+    }
+
     pub fn is_disbanding(&self) -> bool {
         self.maintenance.disbanding
     }
@@ -54,9 +62,12 @@ impl Leading<'_> {
             self.disband_if_unused();
             self.review_rooms();
             self.save_given_up_segments();
-        } else if members.voters.len() <= REPLICAS && members.leaving.is_none() {
+        } else if members.voters.len() <= REPLICAS
+            && members.leaving.is_none()
+            && self.leader.maintenance.moving.is_none()
+        {
             // With four voters, one of them lost, every survivor is needed for each turn, and while
-            // one is leaving, surveys wait for it. So those cases do not wait for the next review.
+            // one is leaving, surveys wait for it. So those cases do not wait for the next review, and nor does a move.
             return;
         }
         if let Some(change) = self.next_change() {
@@ -115,6 +126,7 @@ impl Leading<'_> {
     fn review_rooms(&mut self) {
         let now = self.cx.now;
         let (mut live, mut turns_per_s, mut rates, mut unarchived) = (0, 0, 0u64, 0);
+        self.leader.maintenance.work = 0;
         for (slot, hosted) in self.state.rooms() {
             self.review_absences(slot, hosted);
             self.review_lags(slot, hosted);
@@ -127,6 +139,7 @@ impl Leading<'_> {
                 if bytes > bytes_max {
                     self.tell_sequencer(hosted.id, |it, _| it.limit_size(bytes, bytes_max));
                 }
+                self.leader.maintenance.work += work_of(hosted);
                 let hz = hosted.room.spec().turn_hz;
                 (live, turns_per_s, rates) =
                     (live + 1, turns_per_s + u32::from(hz), rates | 1 << hz);
@@ -270,10 +283,13 @@ impl Leading<'_> {
             return None;
         }
         let slow = self.review_slow_learners();
-        let (members, cx) = (&self.consensus.members, &mut *self.cx);
-        if let Some(host) = members.leaving {
+        if let Some(host) = self.consensus.members.leaving {
             return Some(Change::Remove(host));
         }
+        if let ControlFlow::Break(step) = self.next_step_of_move() {
+            return step;
+        }
+        let (members, cx) = (&self.consensus.members, &mut *self.cx);
         let has_no_room = |host| {
             cx.cell.is_full(host)
                 && self.consensus.unanswered_for(host, cx.now) > cx.config.replace_after

@@ -1,6 +1,7 @@
 //! What a leader holds for the length of its term. The other files of `leader` act on it.
 
 use crate::cell::Cell;
+use crate::cell::moves::Move;
 use crate::context::Context;
 use crate::feeds::Feed;
 use crate::group::command::Slot;
@@ -134,6 +135,11 @@ pub struct Maintenance {
     pub(super) learner_lags_since: Time,
     /// The hosts that have lately been too slow as learners, and when each last was.
     pub(super) slow_learners: BTreeMap<NodeId, Time>,
+    /// What the live matches cost, as of the last review.
+    pub(super) work: u64,
+    pub(super) moving: Option<Move>,
+    /// The group is not handed to its home before this time.
+    pub(super) goes_home_from: Time,
     /// Whether a `Disband` has been proposed. If so, no more ids are given out.
     pub(super) disbanding: bool,
 }
@@ -152,6 +158,9 @@ impl Maintenance {
             last_lacked_a_voter: cx.now,
             learner_lags_since: cx.now,
             slow_learners: BTreeMap::new(),
+            work: 0,
+            moving: None,
+            goes_home_from: cx.now,
             disbanding: false,
         }
     }

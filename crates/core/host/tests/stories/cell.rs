@@ -311,6 +311,14 @@ impl Cell {
         replica.unwrap().log.possible_members().all().collect()
     }
 
+    pub fn log(&self, host: NodeId, id: MatchId) -> Option<&inspect::Log> {
+        Some(self.hosts.get(&host)?.active_replicas().find(|it| it.group == id.group())?.log)
+    }
+
+    pub fn members(&self, host: NodeId, id: MatchId) -> Option<inspect::Members> {
+        Some(self.log(host, id)?.possible_members())
+    }
+
     pub fn has_proposal(&self, host: NodeId) -> bool {
         let mut restored = Restored::default();
         self.disks[&host].batches.iter().for_each(|(_, bytes)| restored.batch(bytes));

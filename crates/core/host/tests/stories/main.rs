@@ -2,6 +2,7 @@
 
 mod admissions;
 mod answers;
+mod balance;
 mod cell;
 mod cohorts;
 mod damage;

@@ -164,6 +164,17 @@ impl Session {
                 self.standby.learn(&edges);
                 self.route.moved(now, conn, edges, &mut self.out);
             }
+            ServerMessage::Home { mut edges } => {
+                let home = edges.first().map(|edge| edge.node);
+                self.config.keep_reachable(&mut edges);
+                if welcomed && edges.first().is_some_and(|edge| Some(edge.node) == home) {
+                    self.standby.rehome(now, &edges);
+                    match self.config.standby {
+                        true => self.route.prefer(edges),
+                        false => self.route.moved(now, conn, edges, &mut self.out),
+                    }
+                }
+            }
             ServerMessage::Bye { why: CloseReason::Ended, detail }
                 if turns_kept(detail).is_some() =>
             {

@@ -316,6 +316,13 @@ fn a_move_that_no_edge_accepts_is_given_up_while_the_old_one_serves() {
 }
 
 #[test]
+fn a_client_without_a_standby_goes_to_its_new_home_at_once_and_keeps_its_connection_meanwhile() {
+    let mut rig = Rig::playing(5);
+    rig.say(0, ServerMessage::Home { edges: vec![edge(9), edge(2)] });
+    assert_eq!((rig.conns.len(), rig.conns[1].node, rig.conns[0].open), (2, 9, true));
+}
+
+#[test]
 fn an_edge_that_advises_that_it_is_congested_is_given_longer_until_it_takes_that_back() {
     let mut rig = Rig::playing(3);
     for (is_congested, silent_ms, conns) in [(true, 900, 1), (false, 800, 2)] {

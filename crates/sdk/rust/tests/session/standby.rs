@@ -39,6 +39,25 @@ fn opening_a_standby(mut rig: Rig) -> Rig {
     rig
 }
 
+#[test]
+fn a_player_goes_to_its_new_home_by_way_of_a_standby_and_does_not_come_back() {
+    let mut rig = with_standby();
+    rig.say(PRIMARY, ServerMessage::Home { edges: vec![edge(9), edge(3)] });
+    assert_eq!(rig.conns[2].node, 9);
+    assert!(matches!(rig.conns[2].messages()[0], ClientMessage::Return { .. }));
+    let says_hello = |it: &ClientMessage| matches!(it, ClientMessage::Hello { .. });
+    for _ in 0..200 {
+        if !rig.conns[2].messages().iter().any(says_hello) {
+            rig.say(2, ServerMessage::Alive);
+            rig.live(PRIMARY, 1);
+        }
+    }
+    assert!(rig.conns[2].messages().iter().any(says_hello) && rig.conns[PRIMARY].open);
+    rig.welcome(2);
+    assert_eq!(rig.conns[3].node, 3, "the standby follows the new list");
+    assert!(!rig.notices.contains(&Notice::Interrupted));
+}
+
 /// The turns that each `Fetch` has asked for, counted from `first`.
 fn fetches(rig: &Rig, first: usize) -> Vec<(usize, usize)> {
     let range = |message| match message {

@@ -103,6 +103,10 @@ const COUNTERS: &[Description] = &[
         "ironfield_edge_standby_pushes_total",
         "Times that a standby here was pushed turns because the hosts suspected its player's edge",
     ),
+    (
+        "ironfield_edge_players_rehomed_total",
+        "Players that were given another edge, to even out the load",
+    ),
     ("ironfield_edge_standby_turns_total", "Turns sent to standbys"),
     (
         "ironfield_edge_reads_throttled_total",
@@ -175,6 +179,14 @@ const COUNTERS: &[Description] = &[
     ("ironfield_suspicions_total", "Times that another host was silent for the failure timeout"),
     ("ironfield_handovers_total", "Times that another leader handed a group to this host"),
     ("ironfield_replicas_replaced_total", "Replicas rebuilt on another host"),
+    (
+        "ironfield_replicas_moved_total",
+        "Replicas of this host's groups that moved, to even out the load",
+    ),
+    (
+        "ironfield_leaders_moved_total",
+        "Groups that this host gave another leader, to even out the load",
+    ),
     ("ironfield_divergences_total", "Divergences flagged"),
     (
         "ironfield_snapshots_accepted_total",
@@ -260,7 +272,11 @@ const GAUGES: &[Description] = &[
     ),
     (
         "ironfield_cell_busy_ratio",
-        "The share of its scarcest resource that the cell would use with one machine or zone gone. New matches stop at 0.8",
+        "The share of its scarcest resource that the cell would use with one machine or zone gone, were every node as busy as the busiest of its kind. New matches stop at 0.8",
+    ),
+    (
+        "ironfield_cell_skew_ratio",
+        "The processor time that the busiest host spends on matches, over the hosts' mean. It is 1 in an even cell",
     ),
     ("ironfield_cell_rooms_max", "Rooms that the cell could hold with one machine or zone gone"),
     ("ironfield_edge_standbys", "Players' idle second connections here"),

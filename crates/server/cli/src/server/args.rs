@@ -208,6 +208,12 @@ pub struct ReplicaArgs {
     /// A host that is silent this long is removed from its cell, if it has the last copy of nothing [default: 900]
     #[arg(long, value_parser = seconds, help_heading = "Tuning")]
     pub remove_after_s: Option<Duration>,
+    /// Replicas and leaders move once the cell's load has been uneven for this long [default: 10]
+    #[arg(long, value_parser = seconds, help_heading = "Tuning")]
+    pub balance_after_s: Option<Duration>,
+    /// Leave replicas, leaders and players where they are, however uneven the load. Give it to every host of the cell
+    #[arg(long, help_heading = "Tuning")]
+    pub no_balancing: bool,
     /// How long turns stay in the shared log before they are compacted into segments [default: 30]
     #[arg(long, value_parser = seconds, help_heading = "Tuning")]
     pub compact_every_s: Option<Duration>,

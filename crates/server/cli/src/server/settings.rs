@@ -192,6 +192,8 @@ impl ReplicaArgs {
         set(&mut config.rooms_max, self.rooms_max.map(|count| count as usize));
         set(&mut config.failure_timeout, self.failure_timeout_ms);
         set(&mut config.replace_after, self.replace_after_s);
+        set(&mut config.balance_after, self.balance_after_s);
+        config.balance_from.take_if(|_| self.no_balancing);
         set(&mut config.compact_every, self.compact_every_s);
         set(&mut config.linger, self.linger_s);
         set(&mut config.disband_after, self.disband_after_s);
