@@ -296,3 +296,27 @@ fn a_host_that_has_proposed_the_key_group_is_not_removed() {
     cell.run_ms(15_000);
     assert_eq!(remove(&mut cell, founder, &hosts), Ok(()));
 }
+
+#[test]
+fn a_host_that_returns_while_it_is_being_removed_founds_no_group() {
+    for (has_restarted, away_ms) in
+        [false, true].into_iter().flat_map(|it| [(it, 0), (it, 330), (it, 660)])
+    {
+        let mut cell = settled(5);
+        let is_idle = |&host: &NodeId| cell.overview(host).groups.is_empty();
+        let host = (2..=5).map(NodeId).find(is_idle).unwrap();
+        cell.cut_off.insert(host);
+        cell.run_ms(1000);
+        cell.call(NodeId(1), Call::Decommission(host)).unwrap();
+        cell.run_ms(3000 + away_ms);
+        if has_restarted {
+            cell.restart(host);
+        }
+        cell.cut_off.clear();
+        for _ in 0..300 {
+            assert!(cell.call(host, Call::Allocate).is_err());
+            assert_eq!(cell.overview(host).groups, []);
+            cell.run_ms(5);
+        }
+    }
+}
