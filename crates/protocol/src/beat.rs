@@ -31,8 +31,13 @@ const BUSY_SPAN: Duration = Duration::from_millis(500);
 pub struct Beats {
     /// How many of the last 128 were late. The last 32 alone count one and a half times, if that is more.
     pub lateness: u8,
-    /// How much of its time the thread was awake, in percent.
+    /// How much of its time the thread was awake, in percent. It is at least [`Beats::FULL`] while it is short of packets.
     pub busy: u8,
+}
+
+impl Beats {
+    /// A thread that is this busy can take no more work. Only one that is busier has too much.
+    pub const FULL: u8 = 95;
 }
 
 /// Times one thread's beats. It never wakes the thread: a beat that falls into a sleep is due at its end.

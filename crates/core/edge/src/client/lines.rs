@@ -64,7 +64,7 @@ struct Reported {
 pub struct Lines {
     /// The players that have been welcomed since the driver last asked.
     pub newcomers: Vec<ConnId>,
-    is_short_of_packets: bool,
+    pub is_short_of_packets: bool,
 }
 
 impl Edge {

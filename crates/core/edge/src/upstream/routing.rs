@@ -89,8 +89,8 @@ impl Edge {
             let state = self.conns.get(conn).map(|conn| &conn.state);
             matches!(state, Some(ConnState::Admitted(client)) if client.since == since)
         };
+        let (beats, home) = (self.beats_to_report(), self.settings.cell);
         if self.beats.take_news() {
-            let (beats, home) = (self.beats.latest(), self.settings.cell);
             self.upstreams
                 .values_mut()
                 .for_each(|upstream| upstream.report(beats, self.counts.player_turns, home));
@@ -107,7 +107,7 @@ impl Edge {
             }
             let is_own = Some(host) == self.settings.own_host;
             if upstream.ping(now, self.settings.cell) {
-                upstream.report(self.beats.latest(), self.counts.player_turns, self.settings.cell);
+                upstream.report(beats, self.counts.player_turns, home);
             }
             let is_vouched_for = now < self.routing.vouched_for_until
                 && upstream.cell == self.settings.cell

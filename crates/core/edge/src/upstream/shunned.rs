@@ -9,6 +9,7 @@ use crate::overload::scheduler::{Class, Work};
 use crate::upstream::slow_path::ASK_AGAIN_AFTER;
 use crate::upstream::verdicts::SHUNNED;
 use crate::{ConnId, Edge};
+use ironfield_protocol::beat::Beats;
 use ironfield_protocol::{NodeId, Time};
 use std::time::Duration;
 
@@ -29,6 +30,13 @@ impl Edge {
     /// Says that the driver has nothing to do before `until`, so that only a later wake-up makes a beat late.
     pub fn sleep(&mut self, now: Time, until: Time) {
         self.beats.sleep(now, until);
+    }
+
+    /// A thread that is short of packets may be mostly asleep, but it has no room for another node's clients.
+    pub(crate) fn beats_to_report(&self) -> Beats {
+        let beats = self.beats.latest();
+        let least = if self.lines.is_short_of_packets { Beats::FULL } else { 0 };
+        Beats { busy: beats.busy.max(least), ..beats }
     }
 
     pub(crate) fn on_shunned(&mut self, now: Time, nodes: &[NodeId], is_own: bool) {

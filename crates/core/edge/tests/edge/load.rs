@@ -270,3 +270,22 @@ fn a_turn_that_is_held_for_the_next_goes_in_time_if_none_comes() {
         assert!(players.iter().all(|&it| rig.clients[it].turns().last() == Some(&newest)));
     }
 }
+
+/// The hosts shun no node if its peers say that they are full.
+#[test]
+fn an_idle_thread_reports_itself_full_while_it_is_short_of_packets() {
+    let mut rig = Rig::new();
+    let is_full = [false, true, false].map(|is_short| {
+        rig.edge.set_short_of_packets(is_short);
+        for _ in 0..200 {
+            rig.edge.sleep(rig.now, rig.now + Duration::from_millis(5));
+            rig.wait_ms(5);
+        }
+        let reports = rig.hosts[0].all_received().filter_map(|message| match message {
+            ToHost::Beats { beats, .. } => Some(beats.busy),
+            _ => None,
+        });
+        reports.last().unwrap() >= ironfield_protocol::beat::Beats::FULL
+    });
+    assert_eq!(is_full, [false, true, false]);
+}

@@ -48,11 +48,12 @@ pub struct Host {
 
 impl Host {
     pub fn received(&self) -> Vec<ToHost<'_>> {
-        frame::each(&self.received)
-            .map(|body| Format::NEWEST.decode(body.unwrap()).unwrap())
-            // These are a part of each ping.
-            .filter(|message| !matches!(message, ToHost::Beats { .. }))
-            .collect()
+        // These are a part of each ping.
+        self.all_received().filter(|message| !matches!(message, ToHost::Beats { .. })).collect()
+    }
+
+    pub fn all_received(&self) -> impl Iterator<Item = ToHost<'_>> {
+        frame::each(&self.received).map(|body| Format::NEWEST.decode(body.unwrap()).unwrap())
     }
 
     pub fn actions(&self) -> Vec<Action<'_>> {

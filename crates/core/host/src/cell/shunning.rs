@@ -21,7 +21,7 @@ const SLOW_FROM: u32 = 24;
 const TIMES_AS_LATE: u32 = 3;
 
 /// No verdict may be expected to make the peers' threads busier than this, in percent.
-const BUSY_MAX: u32 = 95;
+const BUSY_MAX: u32 = Beats::FULL as u32;
 
 /// A verdict is lifted if they have been busier than that for this long all the same, as after a death.
 const TOO_BUSY_FOR: Duration = Duration::from_secs(5);
