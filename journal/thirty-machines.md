@@ -10,3 +10,6 @@ machines that each ran their own bots. One machine cannot cut real power, and ca
 5. Where does a full host's time go?
 
 The smallest cluster that answers them has three hosts of eight cores, for 20,000 clients each, and six of two cores, so that a zone is more than a machine. The rest is bots.
+
+**The questions of the second sitting, written before it.** Does the mended admission stop where a zone can still be lost, beside the old build on the same machines?
+And what does a power cut cost when the victim really has its 20,000 clients? In the first sitting it had been shunned, and had lost them.

@@ -17,6 +17,7 @@ mod costs;
 pub mod demand;
 pub mod effort;
 pub mod headroom;
+mod link;
 pub mod reservations;
 pub mod spectators;
 mod supply;

@@ -74,7 +74,7 @@ pub struct Effort {
     pub edge: u64,
     /// On its one replica thread.
     pub host: u64,
-    /// The share of its edge threads that are short of packets, in thousandths.
+    /// The share of its network in use, in thousandths. That is known only if it is short of packets, or lately was.
     pub link: u64,
     /// The players that it had at the time, who may be fewer than it has now.
     pub players: u64,

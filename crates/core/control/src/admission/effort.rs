@@ -4,6 +4,7 @@
 //! neither a crowd nor an attacker can make a cell refuse matches by keeping it busy. For the same reason the threads
 //! that carry no turns count only in proportion to those that do.
 
+use crate::admission::link::LinkMemory;
 use ironfield_core_host::GroupSize;
 use ironfield_core_membership::load::{Effort, GroupLoad};
 use ironfield_protocol::GroupId;
@@ -30,9 +31,10 @@ pub struct Reading {
     pub other: Duration,
     /// The time that the edge threads have waited for a core.
     pub waiting: Duration,
-    /// The present values of [`Effort::link`] and [`Effort::players`].
+    /// The thousandths of the edge threads that are short of packets at present.
     pub link: u64,
     pub players: u64,
+    pub spectators: u64,
 }
 
 /// Turns readings into rates.
@@ -40,6 +42,7 @@ pub struct Reading {
 pub struct EffortMeter {
     last: Option<Reading>,
     samples: VecDeque<Effort>,
+    link: LinkMemory,
     /// How many turns a second each group was sending, at the ends of as many samples.
     sent: VecDeque<(Time, BTreeMap<GroupId, u32>)>,
 }
@@ -82,7 +85,8 @@ impl EffortMeter {
             if self.samples.len() == SAMPLES_KEPT {
                 self.samples.pop_front();
             }
-            let Reading { link, players, .. } = reading;
+            let Reading { link, players, spectators, .. } = reading;
+            self.link.note(now, link, players + spectators);
             let other = millicores(reading.other, last.other)
                 .min((edge + host) * OTHER_THREADS_PERCENT_MAX / 100);
             let waiting = millicores(reading.waiting, last.waiting);
@@ -93,11 +97,15 @@ impl EffortMeter {
         let least = |part: fn(&Effort) -> u64| {
             samples.and_then(|all| all.iter().map(part).min()).unwrap_or(0)
         };
+        let players = least(|it| it.players);
+        if self.samples.iter().all(|it| it.link == 0) {
+            self.link.note_served(players);
+        }
         Effort {
             edge: least(|it| it.edge),
             host: least(|it| it.host),
-            link: least(|it| it.link),
-            players: least(|it| it.players),
+            link: least(|it| it.link).max(self.link.share_of(now, players)),
+            players,
             other: least(|it| it.other),
             waiting: least(|it| it.waiting),
         }

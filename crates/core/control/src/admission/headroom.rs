@@ -21,6 +21,8 @@ const NS_PER_MILLICORE: u64 = 1_000_000;
 /// How long after a node's return the clients and groups have moved back to it.
 const SETTLES_WITHIN: Duration = Duration::from_secs(30);
 
+const BUSY_MACHINES: &str = "busy machines";
+
 /// One thing that a cell can run short of, whose use grows with its seats.
 struct Resource {
     name: &'static str,
@@ -104,10 +106,15 @@ fn as_the_busiest<'a>(
 }
 
 /// If a node's edge threads wait for a core for longer than they run, something else has filled its machine. They then
-/// have only the time left in which they do neither. On a sound machine they wait for less, and this is zero.
-fn time_on_a_busy_machine(load: &Load) -> u64 {
-    let Effort { edge, waiting, players, .. } = load.effort;
-    if waiting > edge && players >= WAITING_COUNTS_FROM_PLAYERS { edge + waiting } else { 0 }
+/// have only the time left in which they do neither. This is the time that all edges run, and that those wait.
+/// It is zero unless a busy machine has many players.
+fn time_with_busy_machines(nodes: &[NodeLoad]) -> u64 {
+    let efforts = || nodes.iter().filter_map(|node| Some(node.load.as_ref()?.effort));
+    let busy = || efforts().filter(|it| it.waiting > it.edge);
+    match busy().any(|it| it.players >= WAITING_COUNTS_FROM_PLAYERS) {
+        true => efforts().map(|it| it.edge).chain(busy().map(|it| it.waiting)).sum(),
+        false => 0,
+    }
 }
 
 impl Resource {
@@ -161,8 +168,8 @@ impl Resource {
                 charge: |costs| costs.edge + costs.host,
             },
             Resource {
-                name: "busy machines",
-                used: sum(nodes, time_on_a_busy_machine),
+                name: BUSY_MACHINES,
+                used: time_with_busy_machines(nodes),
                 usable: of_threads,
                 seats: players,
                 charge: |_| 0,
@@ -181,17 +188,27 @@ impl Resource {
     }
 }
 
-/// Keeps the limit from rising during a fault. Threads that are full put several turns in each
+/// Keeps the limit from rising during a fault, or while machines are full. Threads that are full put several turns in each
 /// packet, so seats look cheapest just when the cell has nothing to spare.
 #[derive(Default)]
 pub struct Ratchet {
     /// The limit as it last was while the cell was whole.
     when_whole: Option<(u64, &'static str)>,
     last_fault: Option<Time>,
+    /// The least limit that busy machines have set since they became full, and when they last were.
+    when_busy: Option<(u64, Time)>,
 }
 
 impl Ratchet {
     pub fn apply(&mut self, now: Time, nodes: &[NodeLoad], headroom: &mut Headroom) {
+        self.when_busy = self.when_busy.filter(|&(_, at)| now - at < SETTLES_WITHIN);
+        if let (Some((max, BUSY_MACHINES)), STOP_AT_PERCENT..) =
+            (headroom.seats_max, headroom.used_percent)
+        {
+            self.when_busy = Some((self.when_busy.map_or(max, |(least, _)| least.min(max)), now));
+        }
+        let when_busy = self.when_busy.map(|(max, _)| (max, BUSY_MACHINES));
+        headroom.seats_max = headroom.seats_max.into_iter().chain(when_busy).min();
         if nodes.iter().any(|node| !node.serving) {
             self.last_fault = Some(now);
         }

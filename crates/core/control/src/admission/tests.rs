@@ -484,3 +484,73 @@ fn a_cell_is_full_when_its_edge_threads_mostly_wait_for_a_core() {
     assert_eq!(with_times(270, 600, 1000), Some((1726, "busy machines")));
     assert_eq!(with_times(10, 600, 20), None, "a busy neighbour does not stop a nearly empty cell");
 }
+
+/// Six two-core hosts of `journal/thirty-machines.md` with 10,500 players, as edge, waiting and players. Two are shunned.
+fn starved_cell(edge_percent: u64) -> Vec<NodeLoad> {
+    let mut nodes = with_cores(zoned("aabbcc"), 1, 2);
+    let times = [
+        (50, 200, 0),
+        (60, 70, 0),
+        (300, 290, 2600),
+        (250, 430, 1100),
+        (340, 430, 3300),
+        (280, 470, 3500),
+    ];
+    for (node, (edge, waiting, players)) in nodes.iter_mut().zip(times) {
+        let [edge, waiting] = [edge, waiting].map(|it| it * edge_percent / 100);
+        load(node).effort = Effort { edge, waiting, players, ..Effort::default() };
+    }
+    nodes
+}
+
+#[test]
+fn beside_a_busy_machine_the_sound_and_the_shunned_count_too() {
+    let (max, resource) = Headroom::of(&starved_cell(100), 10_500).seats_max.unwrap();
+    assert!(max < 11_500 && resource == "busy machines", "{max} on its {resource}");
+}
+
+#[test]
+fn full_machines_take_no_more_in_a_moment_in_which_they_look_cheaper() {
+    let mut ratchet = Ratchet::default();
+    let [full, cheaper, later] = [(0, 110), (10, 80), (40, 80)].map(|(s, edge_percent)| {
+        let nodes = starved_cell(edge_percent);
+        let mut headroom = Headroom::of(&nodes, 10_500);
+        ratchet.apply(Time::ZERO + Duration::from_secs(s), &nodes, &mut headroom);
+        headroom.seats_max.unwrap().0
+    });
+    assert!(full < 10_500 && cheaper == full && later > 13_000, "{full} {cheaper} {later}");
+}
+
+/// A node goes through these spans, each of seconds, players and spectators, and whether it is short of packets.
+/// Returns the share of its link that it then reports.
+fn link_after(spans: &[(u64, u64, u64, bool)]) -> u64 {
+    let (mut meter, mut at, mut link) = (EffortMeter::default(), Time::ZERO, 0);
+    for &(seconds, players, spectators, is_short) in spans {
+        for _ in 0..seconds {
+            at += Duration::from_secs(1);
+            let short = 1000 * u64::from(is_short);
+            let read = || Reading { at, players, spectators, link: short, ..Reading::default() };
+            link = meter.measure(at, read).link;
+        }
+    }
+    link
+}
+
+#[test]
+fn a_link_that_has_been_full_is_remembered_for_thirty_times_as_long() {
+    let after = |short_s, calm_s| {
+        let (rise, fall) = ((10, 9000, 0, false), (calm_s, 8000, 0, false));
+        link_after(&[rise, (short_s, 13_000, 0, true), (5, 10_000, 0, true), fall])
+    };
+    assert_eq!([after(55, 10), after(55, 1400), after(55, 1500)], [800, 800, 0]);
+    assert_eq!([after(5000, 3000), after(5000, 3600)], [800, 0]);
+    assert_eq!(after(5, 10), 0, "the burst of a failover says nothing");
+}
+
+#[test]
+fn a_link_is_not_taken_for_less_than_it_has_carried() {
+    let calm = (10, 2000, 0, false);
+    assert_eq!(link_after(&[(10, 20_000, 0, false), (60, 2000, 0, true), calm]), 100);
+    assert_eq!(link_after(&[(60, 2000, 18_000, true), calm]), 100, "a crowd had filled it");
+    assert_eq!(link_after(&[(60, 200, 0, true), (10, 200, 0, false)]), 0);
+}
