@@ -173,6 +173,7 @@ before the first release.
 | [cohorts](cohorts.md) | A host's groups close their turns together, to share syncs and wake-ups. |
 | [small-machines](small-machines.md) | Tuning for one-core machines. |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of a command on 40 small machines, beside its limit. |
+| [thirty-machines](thirty-machines.md) | Two cells as a real deployment: sizing, admission, failover, power cuts and shunning. |
 | [thousand-machines](thousand-machines.md) | Slow first packets, and a procedure that fits 1,000 machines. |
 | [dress-rehearsal](dress-rehearsal.md) | Bots that may leave a starved machine, the rule for their own times, the size of a cell, and the stores. |
 | [one-core-runs](one-core-runs.md) | The league on up to 100 one-core machines, which carried 35% of their share. |
