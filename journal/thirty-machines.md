@@ -71,7 +71,7 @@ and their API was refusing creates. A sync's p99 was 10 ms on the large hosts, a
 | When load moved between full machines they looked cheaper for 6 s, and 3,000 more seats came in | Such a limit does not rise for 30 s |
 
 The second change was chosen by replaying the recorded times. Counting every wait would have stopped the small cell at about 9,000 to 11,000, but would also charge sound machines.
-Multiplying the busiest machine would have stopped it at 5,000 to 7,000, since it counts the shunned twice. The chosen rule gave 10,800.
+Multiplying the busiest machine's time and wait would have stopped it at 5,000 to 7,000, since it counts the shunned twice. The chosen rule gave 10,800.
 
 In the second sitting, matches lasted one or two minutes, so that a cell could drain. A zone was cut off after three minutes. The builds ran one after the other, and **more time was stolen from the old one's hosts:** 15% against 12%.
 
