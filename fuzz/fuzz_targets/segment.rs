@@ -45,7 +45,12 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Edit>)| {
     for room in [1, 2] {
         match data.segments().read(ID, MatchId([room; 16])) {
             _ if forged => {}
-            Ok(read) => assert_eq!(read, Some(block(room))),
+            Ok(read) => assert_eq!(read, Some(Block { reports: Vec::new(), ..block(room) })),
+            Err(_) => assert!(!verified),
+        }
+        match data.segments().read_reports(ID, MatchId([room; 16])) {
+            _ if forged => {}
+            Ok(read) => assert_eq!(read, block(room).reports),
             Err(_) => assert!(!verified),
         }
     }

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import type { DivergenceReport } from "../console/src/pages/divergence.js";
+import type { DivergenceReport } from "../console/src/wire.js";
 import { referenceGame } from "../game/game.js";
 import type { World } from "../game/world.js";
 import { adjudicate, readReplay, type Game, type Pass } from "../sdk/src/index.js";

@@ -16,6 +16,7 @@ mod announcements;
 mod endings;
 mod heritage;
 mod hold;
+mod invariants;
 mod officials;
 mod players;
 mod postmortems;

@@ -216,10 +216,13 @@ impl Room {
             self.state.note(note, format);
             self.state.snapshot_votes.withdrawals.keep_to(format);
         }
-        if record.is_empty() {
-            return Ok(None);
+        let turn = Some(record).filter(|it| !it.is_empty());
+        if let Some(turn) = turn {
+            self.state.check_turn(turn);
+            self.add_turn(turn, format)?;
         }
-        self.add_turn(record, format).map(|()| Some(record))
+        self.state.check_state(&self.spec);
+        Ok(turn)
     }
 
     /// Applies a turn in a single pass. It is not validated first, because either a sequencer wrote

@@ -14,28 +14,10 @@ import {
 } from "../format.js";
 import { useFetched } from "../hooks.js";
 import { Action, Badge, Card, Empty, Facts, Heading, Problem } from "../parts/basics.js";
-import type { MatchStatus, SeatSet } from "../wire.js";
+import type { DivergenceReport, MatchStatus, SideReport as Side } from "../wire.js";
 import { useMatch } from "./match.js";
 
 const REFRESH_MS = 2000;
-
-/** The answer to `GET /v1/matches/{id}/divergences/{turn}`. */
-export interface DivergenceReport {
-  turn: number;
-  state_turn: number | null;
-  first_differing_part: string | null;
-  differing_parts: string[];
-  sides: Side[];
-}
-
-interface Side {
-  hash: string;
-  seats: SeatSet;
-  /** Who sent this hash. That may be a substitute who was catching up. It is empty if it was not recorded. */
-  senders?: { seat: number; player: string | null }[];
-  parts: { seats: SeatSet; hashes: { name: string; hash: string }[] } | null;
-  state: { len: number } | null;
-}
 
 export function DivergencePage({ id, turn }: { id: string; turn: number }) {
   const { value: match, error } = useMatch(id);

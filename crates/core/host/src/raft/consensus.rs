@@ -601,6 +601,7 @@ impl Consensus {
         let state = self.node.raft.hard_state();
         let hard_state = HardState { term: state.term, vote: state.vote, commit: state.commit };
         let entries: Vec<_> = ready.entries().iter().map(Entry::from_raft).collect();
+        self.log().check_step(hard_state, &entries);
         if let Some(first) = entries.first() {
             self.arrivals.note(first.at.index, cx.now);
             self.note_growth(&entries, cx);

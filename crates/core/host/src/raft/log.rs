@@ -196,6 +196,21 @@ impl Log {
         true
     }
 
+    /// Checks Raft's own rules on what it is about to save, in tests and in the simulator.
+    pub fn check_step(&self, new: HardState, entries: &[Entry]) {
+        if cfg!(any(not(debug_assertions), fuzzing)) {
+            return;
+        }
+        let old = self.hard_state;
+        assert!(new.term >= old.term, "the term goes back");
+        let may_vote = new.term > old.term || old.vote == 0;
+        assert!(may_vote || new.vote == old.vote, "a second vote in one term");
+        assert!(new.commit >= old.commit, "the commit goes back");
+        assert!(entries.iter().all(|it| it.at.index > old.commit), "a committed entry is replaced");
+        assert!(entries.is_sorted_by_key(|it| it.at.term), "the entries' terms go back");
+        assert!(entries.iter().all(|it| it.at.term <= new.term), "an entry is of a later term");
+    }
+
     /// Drops the entries up to `index`, but none after the checkpoint.
     pub fn compact(&mut self, index: u64) {
         let index = index.min(self.checkpoint.at.index);
