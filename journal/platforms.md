@@ -27,6 +27,8 @@ the release workflow pushes that as a tag. Unity's Linux player has no ARM versi
 `scripts/platforms` waits for conditions and judges no time, since qemu and Wine start slowly on a busy machine. Its cell is `dev --listen`, so it tests that too.
 Its short form plays the same match, and only leaves out the libraries that cannot run. Wine 8 lacks `ProcessPrng`, from which Rust takes random numbers, so the test supplies one of two lines. Windows 10 has it.
 
+With no library built yet, the short form took 150 s and 23 minutes of processor time, in one run on 32 cores at a load of 71. With them built it took 47 s.
+
 ## Godot
 
 The extension wraps the Rust SDK with the `godot` crate. A wrapper of the C library would have needed Godot's C++ bindings, which no registry has. The crate is under MPL-2.0,

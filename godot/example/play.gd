@@ -40,9 +40,10 @@ func perform(request: Dictionary) -> void:
 		"begin":
 			world = request.spec.seed
 		"restore":
-			for byte in request.state:
-				world = world << 8 | byte
-			client.restored(request.state.size() == 8, world)
+			var state: PackedByteArray = request.state
+			state.reverse()
+			world = state.decode_s64(0) if state.size() == 8 else 0
+			client.restored(state.size() == 8, world)
 			print("restored ", request.turn)
 		"play":
 			step(request.items)
