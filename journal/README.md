@@ -168,6 +168,8 @@ before the first release.
 | [baseline](baseline.md) | The first measured version, with which later ones are compared. |
 | [cpu](cpu.md) | Where the processor time goes, and the attempts to cut it. |
 | [matches-on-a-core](matches-on-a-core.md) | The production build is guided by a profile, cohorts follow the load, and what limits a core and a host. |
+| [room-threads](room-threads.md) | A large host shares the work on its rooms among threads, and keeps one log. |
+| [interfaces](interfaces.md) | What each call of a backend or a game takes, and why results were archived slowly. |
 | [replica-cost](replica-cost.md) | A host reaches its own edges through memory, and wakes half as often. |
 | [joint-thread](joint-thread.md) | The replica thread and the edge stay apart. |
 | [cohorts](cohorts.md) | A host's groups close their turns together, to share syncs and wake-ups. |

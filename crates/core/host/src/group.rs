@@ -26,16 +26,18 @@ use crate::group::command::Command;
 use crate::group::due_hold::DueHold;
 use crate::group::relays::{RelayRequest, Relays};
 use crate::group::state::{Hosted, Outcome, SavedTurn, State, read_checkpoint};
+use crate::leader::closing::Closing;
 use crate::leader::state::{Leader, Leading};
 use crate::raft::consensus::Consensus;
 use crate::raft::log::{Body, Checkpoint, Entry, HardState, Image, Log};
-use crate::raft::members::Members;
+use crate::raft::members::{Change, Members};
 use crate::raft::position::Position;
 use crate::schedule::pace::Closings;
 use crate::storage::compaction::Compaction;
 use crate::storage::segments::Loss;
 use crate::timeline::data::STANDS_STILL_AFTER;
 use crate::wire::RaftMessage;
+use crate::workers::{self, Output, Workers};
 use bytes::Bytes;
 use ironfield_protocol::format::{Format, FormatError, Unreadable};
 use ironfield_protocol::frame::Malformed;
@@ -46,6 +48,23 @@ use std::collections::VecDeque;
 /// The most bytes of entries that one tick applies. That is about a millisecond's work, so a
 /// replica that is catching up does not delay the turns of other groups.
 const APPLY_BYTES_MAX: usize = 128 << 10;
+
+/// No record with a turn is shorter.
+const RECORD_BYTES_MIN: usize = 10;
+
+/// How far one tick has come in applying a group's entries.
+#[derive(Default)]
+struct Run {
+    bytes: usize,
+    last: Option<Result<Applied, FormatError>>,
+}
+
+/// An entry that the state has applied, and that the rest of the host has yet to act on.
+struct Applied {
+    format: Format,
+    outcome: Outcome,
+    change: Option<Change>,
+}
 
 /// This host's active replica of one group.
 pub struct Group {
@@ -123,10 +142,16 @@ impl Group {
 
     /// Gives access to the leader's operations, if this replica leads. They come after the actions in its inbox.
     pub fn leading<'a>(&'a mut self, cx: &'a mut Context) -> Option<Leading<'a>> {
+        let leading = self.leading_aside(cx)?;
+        leading.leader.empty_inbox(leading.cx.now);
+        Some(leading)
+    }
+
+    /// The same, but ahead of those actions, as if they were still on their way. It is not for anything that their edge
+    /// may have sent after them, and that bears on a sequencer.
+    pub fn leading_aside<'a>(&'a mut self, cx: &'a mut Context) -> Option<Leading<'a>> {
         let Group { leader, consensus, state, .. } = self;
-        let leader = leader.as_mut()?;
-        leader.empty_inbox(cx.now);
-        let mut leading = Leading { leader, consensus, state, cx };
+        let mut leading = Leading { leader: leader.as_mut()?, consensus, state, cx };
         leading.follow_format();
         Some(leading)
     }
@@ -140,7 +165,10 @@ impl Group {
     /// Takes an edge's request to be sent a room's saved turns by this replica. See [`relays`].
     pub fn relay(&mut self, request: RelayRequest, room: MatchId, hold: u64, cx: &mut Context) {
         self.due = (self.consensus.committed(), cx.now);
-        if self.apply_or_halt(cx) && self.state.hold_id() == hold && !self.is_hold_due() {
+        if Group::apply_or_halt(&mut [self], None, cx)
+            && self.state.hold_id() == hold
+            && !self.is_hold_due()
+        {
             self.relays.grant(request, room, &self.state, cx);
         }
     }
@@ -162,9 +190,30 @@ impl Group {
         due.advance(self.applied.index, &self.state, &mut self.consensus, cx);
     }
 
-    /// Does whatever is due: applies committed entries, compacts, runs Raft's timers and closes
-    /// turns.
-    pub fn tick(&mut self, cx: &mut Context) {
+    /// Does whatever is due in each of these groups: applies committed entries, compacts, runs Raft's timers and
+    /// closes turns. They go step by step together, so that `workers` can share the work on their rooms.
+    pub fn tick(groups: &mut [&mut Group], workers: Option<&dyn Workers>, cx: &mut Context) {
+        groups.iter_mut().for_each(|group| group.decide_what_to_apply(cx));
+        if !Group::apply_or_halt(groups, workers, cx) {
+            return;
+        }
+        let mut steps = Vec::from_iter(groups.iter_mut().map(|it| (it.run_timers(cx), it)));
+        let turns = steps.iter().filter(|it| it.0.is_some()).map(|it| it.1.state.len()).sum();
+        workers::share(workers, (&mut steps, turns), cx, |(closing, group), cx, _| {
+            if let (Some(closing), Some(leader)) = (closing, &mut group.leader) {
+                leader.close_rooms(closing, &group.state, cx);
+            }
+        });
+        for (closing, group) in steps {
+            let uncompacted_bytes = group.uncompacted_bytes;
+            if let Some(mut leading) = group.leading_aside(cx) {
+                leading.tick(closing, uncompacted_bytes);
+            }
+            group.consensus.flush(cx);
+        }
+    }
+
+    fn decide_what_to_apply(&mut self, cx: &mut Context) {
         self.relays.expire(cx.now);
         self.consensus.flush(cx);
         let may_wait = self.relays.is_empty()
@@ -173,19 +222,16 @@ impl Group {
         if !may_wait {
             self.due = (self.consensus.committed(), cx.now);
         }
-        if !self.apply_or_halt(cx) {
-            return;
-        }
+    }
+
+    /// Returns the close that has begun, if this replica leads and turns are due.
+    fn run_timers(&mut self, cx: &mut Context) -> Option<Box<Closing>> {
         self.compaction.tick(&mut self.consensus, &mut self.state, cx);
         self.consensus.set_blocked(self.compaction.is_backed_up());
         self.consensus.tick(cx);
         self.check_role(cx);
         self.hand_over_if_unable_to_lead(cx);
-        let uncompacted_bytes = self.uncompacted_bytes;
-        if let Some(mut leading) = self.leading(cx) {
-            leading.tick(uncompacted_bytes);
-        }
-        self.consensus.flush(cx);
+        self.leading_aside(cx)?.close_if_due()
     }
 
     /// The time at which [`tick`](Self::tick) next has something to do.
@@ -298,70 +344,123 @@ impl Group {
         self.applied.index < self.due.0 && !self.compaction.is_backed_up()
     }
 
-    /// Returns false if the host has halted.
-    fn apply_or_halt(&mut self, cx: &mut Context) -> bool {
-        let Err(why) = self.apply(cx) else { return true };
-        let (group, index) = (self.consensus.group, self.applied.index);
-        cx.out.halt(why.in_reading(format_args!("entry {index} of group {group}")));
-        false
+    /// Applies committed entries, up to [`APPLY_BYTES_MAX`] in each group, and returns false if the host has halted.
+    /// An entry that cannot be read is an error and is never skipped, because this replica would then differ from those
+    /// that can read it.
+    fn apply_or_halt(
+        groups: &mut [&mut Group],
+        workers: Option<&dyn Workers>,
+        cx: &mut Context,
+    ) -> bool {
+        let ready = groups.iter_mut().filter(|group| group.can_apply());
+        let mut runs = Vec::from_iter(ready.map(|group| (&mut **group, Run::default())));
+        while !runs.is_empty() {
+            let turns = runs.iter_mut().map(|(group, _)| group.prepare_to_apply(cx)).sum();
+            workers::share(workers, (&mut runs, turns), cx, |(group, run), cx, output| {
+                run.last = Some(group.apply_entries(&mut run.bytes, cx, output));
+            });
+            for (group, run) in &mut runs {
+                match run.last.take().expect("every part has run") {
+                    Ok(last) => group.finish_entry(last, cx),
+                    Err(why) => {
+                        let (id, index) = (group.consensus.group, group.applied.index);
+                        cx.out.halt(why.in_reading(format_args!("entry {index} of group {id}")));
+                        return false;
+                    }
+                }
+            }
+            runs.retain(|(group, run)| group.can_apply() && run.bytes < APPLY_BYTES_MAX);
+        }
+        true
     }
 
-    /// Applies committed entries, up to [`APPLY_BYTES_MAX`]. An entry that cannot be read is an
-    /// error and is never skipped, because this replica would then differ from those that can read
-    /// it.
-    fn apply(&mut self, cx: &mut Context) -> Result<(), FormatError> {
-        let mut bytes = 0;
-        while self.can_apply() && bytes < APPLY_BYTES_MAX {
-            if self.is_hold_due() {
-                self.relays = Relays::default();
-                self.check_role(cx);
-            }
+    /// Does what must come before the next entry, and returns about how many turns will then be applied.
+    fn prepare_to_apply(&mut self, cx: &mut Context) -> usize {
+        if self.is_hold_due() {
+            self.relays = Relays::default();
+            self.check_role(cx);
+        }
+        self.relays.tell_of_revocations(&self.state, cx);
+        let entries = if self.is_unobserved() { self.due.0 - self.applied.index } else { 1 };
+        let next = self.consensus.log().after(self.applied.index).take(entries as usize);
+        let turns = |entry: &Entry| match &entry.body {
+            Body::Command(command) => self.state.len().min(command.len() / RECORD_BYTES_MIN),
+            Body::Members(_) | Body::LossAccepted(_) => 0,
+        };
+        next.take(self.state.len()).map(turns).sum()
+    }
+
+    /// Whether nothing but the state needs to hear of turns as they are applied.
+    fn is_unobserved(&self) -> bool {
+        self.leader.is_none() && self.relays.is_empty() && !self.is_hold_due()
+    }
+
+    /// Applies the next entry to the state, and more for as long as nothing else has to be done about them. Their
+    /// size is added to `bytes`.
+    fn apply_entries(
+        &mut self,
+        bytes: &mut usize,
+        cx: &Context,
+        output: &mut Output,
+    ) -> Result<Applied, FormatError> {
+        loop {
             let entry = self.consensus.log().get(self.applied.index + 1).cloned();
             let Entry { at, body } = entry.expect("committed entries are in the log");
             self.applied = at;
             let arrived = self.consensus.arrivals.take(at.index);
-            let mut format = cx.formats.in_use;
-            let outcome = match body {
-                Body::Members(change) => {
-                    self.consensus.apply_change(at, change, cx);
-                    Outcome::Nothing
-                }
-                Body::LossAccepted(_) => Outcome::Nothing,
-                Body::Command(command) if command.is_empty() => Outcome::Nothing,
+            let mut applied =
+                Applied { format: cx.formats.in_use, outcome: Outcome::Nothing, change: None };
+            match body {
+                Body::Members(change) => applied.change = Some(change),
+                Body::LossAccepted(_) => {}
+                Body::Command(command) if command.is_empty() => {}
                 Body::Command(encoded) => {
-                    bytes += encoded.len();
+                    *bytes += encoded.len();
                     self.uncompacted_bytes += encoded.len();
                     let (its_format, command) = cx.formats.newest.read_tagged(&encoded)?;
-                    format = its_format;
-                    let outcome = self.run(command, format, &encoded, cx);
-                    outcome.map_err(|_| FormatError::Mismatch(format))?
+                    let outcome = self.run(command, its_format, &encoded, cx, output);
+                    applied.outcome = outcome.map_err(|_| FormatError::Mismatch(its_format))?;
+                    applied.format = its_format;
                 }
-            };
+            }
+            let Outcome::Closed { rates } = applied.outcome else { return Ok(applied) };
+            self.closings.note(rates, arrived);
+            if let Some(leader) = &mut self.leader {
+                leader.send_receipts(at.index, cx, &mut output.frames);
+            }
+            if !self.is_unobserved() || !self.can_apply() || *bytes >= APPLY_BYTES_MAX {
+                return Ok(applied);
+            }
             self.consensus.on_applied(at.index);
-            if let Outcome::Closed { rates } = outcome {
-                self.closings.note(rates, arrived);
-            }
-            if let Outcome::Released(slot) = outcome {
-                self.relays.release(slot);
-            }
-            if let Outcome::Held = outcome {
-                tracing::warn!(group = %self.consensus.group, "every live match is held");
-                self.relays = Relays::default();
-            }
-            if let Outcome::SegmentsGivenUp = outcome {
-                cx.segments.set_given_up(self.consensus.group, &self.state.segments_given_up);
-            }
-            if let Some(mut leading) = self.leading(cx) {
-                leading.on_applied(at.index, &outcome);
-            }
-            if let Outcome::Compacted(compacted) = outcome {
-                self.uncompacted_bytes = 0;
-                // The checkpoint is encoded in the format of the `Compact` entry, so that every
-                // replica writes the same bytes.
-                self.compaction.begin(at, compacted, &self.consensus, &self.state, format, cx);
-            }
         }
-        Ok(())
+    }
+
+    /// Does what follows from the last entry that was applied.
+    fn finish_entry(&mut self, Applied { format, outcome, change }: Applied, cx: &mut Context) {
+        let at = self.applied;
+        if let Some(change) = change {
+            self.consensus.apply_change(at, change, cx);
+        }
+        self.consensus.on_applied(at.index);
+        if let Outcome::Released(slot) = outcome {
+            self.relays.release(slot);
+        }
+        if let Outcome::Held = outcome {
+            tracing::warn!(group = %self.consensus.group, "every live match is held");
+            self.relays = Relays::default();
+        }
+        if let Outcome::SegmentsGivenUp = outcome {
+            cx.segments.set_given_up(self.consensus.group, &self.state.segments_given_up);
+        }
+        if let Some(mut leading) = self.leading_aside(cx) {
+            leading.on_applied(at.index, &outcome);
+        }
+        if let Outcome::Compacted(compacted) = outcome {
+            self.uncompacted_bytes = 0;
+            // The checkpoint is encoded in the format of the `Compact` entry, so that every
+            // replica writes the same bytes.
+            self.compaction.begin(at, compacted, &self.consensus, &self.state, format, cx);
+        }
     }
 
     fn run(
@@ -369,15 +468,15 @@ impl Group {
         command: Command,
         format: Format,
         entry: &Bytes,
-        cx: &mut Context,
+        cx: &Context,
+        output: &mut Output,
     ) -> Result<Outcome, Malformed> {
         self.state.enter_term(self.applied.term);
-        self.relays.tell_of_revocations(&self.state, cx);
         self.state.apply(command, format, entry, |slot, turn: SavedTurn| {
             if let Some(leader) = &mut self.leader {
-                leader.publish(slot, &turn, cx);
+                leader.publish(slot, &turn, cx, output);
             }
-            self.relays.publish(slot, &turn, cx);
+            self.relays.publish(slot, &turn, cx, &mut output.frames);
         })
     }
 

@@ -40,6 +40,7 @@ use crate::interface::{Config, Effect, GroupSize, Input, Stats};
 use crate::raft::log::Log;
 use crate::recovery::Recovery;
 use crate::storage::restored::Restored;
+use crate::workers::Workers;
 use ironfield_protocol::format::{Format, Unreadable};
 use ironfield_protocol::upstream::EDGE_HEARTBEAT_INTERVAL;
 use ironfield_protocol::{FoundingId, GroupId, Time};
@@ -111,6 +112,11 @@ impl Host {
             is_removed: false,
             disk_checked_by: Default::default(),
         }
+    }
+
+    /// Lends the host threads, among which it shares the work on its rooms. That changes none of its effects.
+    pub fn set_workers(&mut self, workers: Box<dyn Workers>) {
+        self.replicas.workers = Some(workers);
     }
 
     /// Takes one input. Call [`tick`](Host::tick) afterwards to act on it.

@@ -4,6 +4,7 @@
 mod absences;
 mod absentees;
 mod calls;
+pub mod closing;
 mod evidence;
 mod feeds;
 mod handover;
@@ -27,6 +28,7 @@ use crate::context::Context;
 use crate::group::command::{self, Command, Slot};
 use crate::group::state::{Hosted, Outcome, SavedTurn, State};
 use crate::leader::absentees::Absentees;
+use crate::leader::closing::Closing;
 use crate::leader::hearing::Hearing;
 use crate::leader::inbox::Inbox;
 use crate::leader::state::{Leader, Leading, Led, Maintenance, Retirement};
@@ -37,6 +39,7 @@ use crate::schedule::cohorts::Load;
 use crate::schedule::pace::{Closings, Pace};
 use crate::timeline::note::{Leadership, Note, Wait};
 use crate::wire::PeerMessage;
+use crate::workers::Output;
 use ironfield_core_room::{Sequencer, UploadPolicy};
 use ironfield_prefetch::{self as prefetch};
 use ironfield_protocol::api::Phase;
@@ -229,15 +232,15 @@ impl Leader {
     }
 
     /// Sends a saved turn to every edge that has a feed of its room.
-    pub fn publish(&mut self, slot: Slot, turn: &SavedTurn, cx: &mut Context) {
+    pub fn publish(&mut self, slot: Slot, turn: &SavedTurn, cx: &Context, output: &mut Output) {
         // A follower may have relayed a turn that was waiting for this host's disk, so it counts as on time.
         let closed = self.unsaved.front().map(|&(_, closed)| closed);
         let served_at = closed.filter(|_| closed <= self.blocked_at).unwrap_or(cx.now);
         let mut saved_at = served_at;
-        cx.stats.turns_saved += 1;
+        output.turns_saved += 1;
         for event in turn::leading_events(turn.bytes()) {
             match event {
-                Event::Diverged(_) => cx.stats.divergences += 1,
+                Event::Diverged(_) => output.divergences += 1,
                 Event::Paused => saved_at = Time::NEVER,
                 Event::Resumed => saved_at = served_at,
                 _ => {}
@@ -245,7 +248,7 @@ impl Leader {
         }
         let handed_over_at = self.handover.as_ref().map(|it| it.began);
         let Some(led) = self.led(slot) else { return };
-        led.subscribers.send(turn, cx);
+        led.subscribers.send(turn, cx, &mut output.frames);
         let since = std::mem::replace(&mut led.saved_at, saved_at);
         let unseen_close_ms = led.unseen_close_ms.take();
         // A successor may have served the turn at any time since the handover began.
@@ -330,71 +333,21 @@ impl Leading<'_> {
         }
     }
 
-    /// Closes the turns that are due, and then attends to waiting calls and maintenance.
-    pub fn tick(&mut self, uncompacted_bytes: usize) {
+    /// Begins to close the turns that are due, if any are. The tick must then go on to finish that.
+    pub fn close_if_due(&mut self) -> Option<Box<Closing>> {
         if self.consensus.is_blocked() {
             self.leader.blocked_at = Some(self.cx.now);
         }
-        self.close_turns();
+        let is_due = self.leader.close_due(self.consensus, self.cx) <= self.cx.now;
+        is_due.then(|| self.leader.begin_closing(self.cx))
+    }
+
+    /// Finishes the close, if one was begun, and then attends to waiting calls and maintenance.
+    pub fn tick(&mut self, closing: Option<Box<Closing>>, uncompacted_bytes: usize) {
+        closing.into_iter().for_each(|closing| self.finish_closing(closing));
         self.tick_hearings();
         self.tick_calls();
         self.tick_maintenance(uncompacted_bytes);
-    }
-
-    /// Closes the next turn of every room whose time has come, all in one entry.
-    fn close_turns(&mut self) {
-        let (now, unix_s) = (self.cx.now, self.cx.unix_s);
-        if self.leader.close_due(self.consensus, self.cx) > now {
-            return;
-        }
-        let mut due_rates = 0u64;
-        for (hz, pace) in self.leader.paces.iter_mut().filter(|(_, pace)| pace.due() <= now) {
-            self.cx.stats.time_lost_us += pace.closed(now).as_micros() as u64;
-            due_rates |= 1 << hz;
-        }
-
-        let mut records = Vec::with_capacity(64 * self.state.len());
-        let mut receipts = Vec::new();
-        let mut load_by_rate = [Load::default(); u64::BITS as usize];
-        for (slot, hosted) in self.state.rooms() {
-            self.state.prefetch_after(slot);
-            prefetch::ahead(&self.leader.rooms, slot.0 as usize, |led, depth| {
-                if let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = led {
-                    subscribers.prefetch_feeds(depth);
-                    sequencer.prefetch_close(depth);
-                }
-            });
-            let turn_hz = hosted.room.spec().turn_hz;
-            if due_rates & 1 << turn_hz != 0
-                && hosted.may_go_on()
-                && let Some(led) = self.leader.led(slot)
-                && let Some(sequencer) = led.writer()
-            {
-                command::put_record(&mut records, slot, |out| sequencer.close(now, unix_s, out));
-                led.collect_receipts(&mut receipts);
-                let load = &mut load_by_rate[usize::from(turn_hz)];
-                load.seats_on_tcp += led.subscribers.on_tcp.len() as u32;
-                self.perform_room_effects(slot);
-                load.rooms += 1;
-                load.seats += u32::from(hosted.room.spec().seats);
-            }
-        }
-        // A receipt needs an entry even if it is only for repeats, whose first copies may be unsaved.
-        if !records.is_empty() || !receipts.is_empty() {
-            // The sequencers have already moved on to the next turn, so these records must not be
-            // dropped.
-            let command = Command::Records(&records, self.cx.unix_ms_at(now));
-            let index = self.consensus.propose(&command, self.cx);
-            let index = index.expect("a leader that may propose");
-            self.leader.unsaved.push_back((index, now));
-            self.leader.receipts.extend(receipts.into_iter().map(|receipt| (index, receipt)));
-        }
-        for (&turn_hz, pace) in &mut self.leader.paces {
-            let load = load_by_rate[usize::from(turn_hz)];
-            if load.rooms > 0 {
-                self.cx.cohorts.book(turn_hz, pace, load);
-            }
-        }
     }
 
     /// Where in the period a new schedule for rooms like this one starts. It joins a cohort that has
@@ -405,7 +358,8 @@ impl Leading<'_> {
         let rooms = u32::try_from(cx.config.rooms_per_group).unwrap_or(u32::MAX);
         let random = cx.now + spec.period() * cx.rng.u32(..1000) / 1000;
         let vacancy = |rooms: u32| {
-            cx.cohorts.vacancy(cx.now, spec.turn_hz, rooms.saturating_mul(spec.seats.into()))
+            let seats = rooms.saturating_mul(spec.seats.into());
+            cx.cohorts.vacancy(cx.now, spec.turn_hz, Load { rooms, seats, seats_on_tcp: 0 })
         };
         vacancy(rooms).or_else(|| vacancy(1)).unwrap_or(random)
     }
@@ -435,7 +389,6 @@ impl Leading<'_> {
         self.confirm_closed_connections();
         self.send_owed_pings();
         self.announce_revocations(index);
-        self.send_receipts(index);
         self.answer_waiters(index, outcome);
     }
 }

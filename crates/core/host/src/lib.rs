@@ -46,6 +46,7 @@ mod storage;
 pub mod timeline;
 mod uploader;
 mod wire;
+mod workers;
 
 pub use api::call::*;
 pub use api::creation::{Creation, NewMatch, Recipient, Step};
@@ -63,3 +64,4 @@ pub use storage::late_reports_job::{LateReportsError, LateReportsJob};
 pub use storage::notes::{Marker, Stamp};
 pub use storage::restored::Restored;
 pub use storage::wal::{Stored, contents, forgotten};
+pub use workers::Workers;

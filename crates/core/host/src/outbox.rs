@@ -8,6 +8,7 @@ use crate::wire::{GroupMessage, PeerMessage, Sender};
 use ironfield_protocol::format::{Format, Unreadable};
 use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{GroupId, NodeId, frame};
+use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, VecDeque};
 
 /// The queue that [`Host::poll`](crate::Host::poll) empties.
@@ -23,6 +24,19 @@ pub struct Outbox {
     /// The format of each open upstream connection from an edge.
     pub edge_formats: BTreeMap<EdgeId, Format>,
     halted: Option<Unreadable>,
+}
+
+/// Frames for edges that are made apart from the outbox, and [appended](Outbox::append) to it later.
+#[derive(Default)]
+pub struct EdgeFrames(FxHashMap<EdgeId, (Format, Vec<u8>)>);
+
+impl EdgeFrames {
+    /// Adds a message, in the format that `outbox` has for the edge.
+    pub fn put(&mut self, to: EdgeId, message: &ToEdge, outbox: &Outbox) {
+        let (format, frames) =
+            self.0.entry(to).or_insert_with(|| (outbox.edge_format(to), new_buffer()));
+        format.scope(|| frame::put(frames, message));
+    }
 }
 
 /// It has room for a cohort's turns. To grow that far would take a dozen copies, each into cold memory.
@@ -67,6 +81,12 @@ impl Outbox {
     pub fn edge(&mut self, to: EdgeId, message: &ToEdge) {
         self.edge_format(to)
             .scope(|| frame::put(self.edges.entry(to).or_insert_with(new_buffer), message));
+    }
+
+    pub fn append(&mut self, frames: EdgeFrames) {
+        for (to, (_, frames)) in frames.0 {
+            self.edges.entry(to).and_modify(|it| it.extend_from_slice(&frames)).or_insert(frames);
+        }
     }
 
     pub fn job(&mut self, job: Job) {

@@ -59,6 +59,14 @@ impl Uploader {
         self.results.finish(now, room, is_safe);
     }
 
+    /// A match that waits for its first write.
+    pub fn next_result(&self, now: Time) -> Option<MatchId> {
+        self.results.waiting(now).find_map(|it| match it {
+            (None, Writer::Result(room)) => Some(room),
+            _ => None,
+        })
+    }
+
     pub fn finish_evidence(&mut self, now: Time, task: EvidenceTask, is_safe: bool) {
         self.on_outcome(now, is_safe);
         self.evidence.finish(now, task, is_safe);
@@ -79,7 +87,8 @@ impl Uploader {
         }
     }
 
-    /// Begins the writes of evidence and snapshots that may begin. A result begins when its group next asks.
+    /// Begins the writes of evidence and snapshots that may begin. A result begins when its group next asks,
+    /// or when another has been written.
     pub fn begin_writes(&mut self, now: Time, out: &mut Outbox) {
         if self.backoff.wants_a_trial(now) {
             let waiting = self.results.waiting(now).chain(self.evidence.waiting(now));

@@ -7,6 +7,7 @@ use crate::listings::{Listings, Survey};
 use crate::log_thread::Order;
 use crate::mailbox::{Caller, DiskError, Message};
 use crate::stats::Board;
+use crate::workers::Pool;
 use crossbeam_channel::Receiver;
 use ironfield_core_host::{
     BatchNumber, Call, CallId, EdgeId, Effect, Host, Input, Member, PeerChannel,
@@ -68,6 +69,7 @@ pub struct Driver {
     core: Host,
     poll: Poll,
     timer: Timer,
+    pool: Option<Pool>,
     peer_connections: PeerConnections,
     local_host: LocalHost,
     faults: Faults,
@@ -109,6 +111,7 @@ impl Driver {
             core,
             knows_founding: membership.view().me().founding.is_some(),
             timer: Timer::new(poll.registry(), TIMER)?,
+            pool: None,
             peer_connections,
             local_host,
             poll,
@@ -127,6 +130,11 @@ impl Driver {
             count_groups_due: Time::ZERO,
             census: None,
         })
+    }
+
+    pub fn set_workers(&mut self, pool: Pool) {
+        self.core.set_workers(Box::new(pool.clone()));
+        self.pool = Some(pool);
     }
 
     /// Runs the loop until it is told to stop, or until the core meets something that it cannot
@@ -157,7 +165,7 @@ impl Driver {
                 self.perform(effect);
             }
             self.local_host.publish(self.core.next_close(), self.core.vouches_until());
-            self.peer_connections.flush(now);
+            self.peer_connections.flush_on(self.pool.as_ref().map(|it| &*it.0), now);
             if now >= self.publish_due {
                 self.publish_due = now + PUBLISH_EVERY;
                 self.membership.versions().advance_to(self.core.format());
@@ -249,6 +257,9 @@ impl Driver {
                 PeerEvent::Frame { connection, purpose: Purpose::Edge, body, .. } => {
                     Input::Edge { from: EdgeId(connection.0), frame: body }
                 }
+                PeerEvent::Upcoming { connection, bodies, .. } => {
+                    return core.prefetch_for_frames(EdgeId(connection.0), bodies);
+                }
                 PeerEvent::Frame { node, body, .. } => Input::Peer { from: node, frame: body },
                 PeerEvent::Up { connection, node, purpose: Purpose::Edge, format, .. } => {
                     let foreign = node.cell != membership.me().cell;
@@ -273,9 +284,7 @@ impl Driver {
                     heard_on.remove(&node);
                     Input::PeerClosed(node)
                 }
-                PeerEvent::Up { .. } | PeerEvent::Down { .. } | PeerEvent::Upcoming { .. } => {
-                    return;
-                }
+                PeerEvent::Up { .. } | PeerEvent::Down { .. } => return,
             };
             core.handle(now, input);
         });
@@ -359,11 +368,11 @@ impl Driver {
                     PeerChannel::Bulk => Purpose::PeerBulk,
                 };
                 if let Some(connection) = self.peer_connections.connection_to(to, purpose) {
-                    self.peer_connections.send(connection, &frames);
+                    self.peer_connections.send_buffer(connection, frames);
                 }
             }
             Effect::ToEdge { to, frames } => {
-                self.peer_connections.send(ConnectionId(to.0), &frames)
+                self.peer_connections.send_buffer(ConnectionId(to.0), frames)
             }
             Effect::CloseEdge(edge) => self.peer_connections.close(ConnectionId(edge.0)),
             Effect::Log { batch, bytes, summary, marker } => {

@@ -24,6 +24,7 @@ mod monitor;
 mod priority;
 mod stats;
 mod tuning;
+mod workers;
 
 pub use archive::{ArchiveJob, EvidenceJob, Question, Receipt};
 pub use detached::Detached;
@@ -113,9 +114,12 @@ pub fn start(
         faults,
     };
     let helpers = driver::Helpers { inbox, log, jobs, board: board.clone() };
-    let driver = driver::Driver::new(core, poll, network, helpers)?;
+    let mut driver = driver::Driver::new(core, poll, network, helpers)?;
 
     let thread = std::thread::Builder::new().name("replica".into()).spawn(move || {
+        if tuning.room_threads > 1 {
+            driver.set_workers(workers::Pool::around_this_thread(tuning.room_threads));
+        }
         priority::hasten();
         driver.run();
         // The directory stays locked until nothing more can be written to it.

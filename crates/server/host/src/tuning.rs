@@ -13,6 +13,8 @@ pub struct Tuning {
     /// Whether background jobs run at a lower priority and rate than live turns. Turn it off only
     /// to measure the difference.
     pub budgets: bool,
+    /// How many threads share the work on rooms, counting the replica thread.
+    pub room_threads: usize,
 }
 
 impl Default for Tuning {
@@ -21,6 +23,7 @@ impl Default for Tuning {
             sync_batch: Duration::from_millis(2),
             disk_reserve_bytes: 256 << 20,
             budgets: true,
+            room_threads: 1,
         }
     }
 }

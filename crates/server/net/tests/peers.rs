@@ -133,6 +133,25 @@ fn frames_of_any_size_arrive_in_order_with_and_without_tls() {
 }
 
 #[test]
+fn threads_that_share_a_flush_give_each_peer_its_own_frames() {
+    let (_dir, keys) = new_keys();
+    let mut nodes = Vec::from_iter((1..=12).map(|id| host(id, Some(&keys))));
+    nodes[1..].iter().for_each(|other| nodes[0].seed(other));
+    assert!(run(&mut nodes, 120.0, |nodes| (2..=12).all(|id| nodes[0].connection(id).is_some())));
+    for id in 2..=12 {
+        let (connection, mut frames) = (nodes[0].connection(id).unwrap(), Vec::new());
+        frame::put_bytes(&mut frames, &[id as u8]);
+        nodes[0].peer_connections.send_buffer(connection, frames.clone());
+        nodes[0].peer_connections.send_buffer(connection, frames);
+    }
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(2).build().unwrap();
+    nodes[0].peer_connections.flush_on(Some(&pool), clock::now());
+    let others = &mut nodes[1..];
+    assert!(run(others, 120.0, |others| others.iter().all(|it| it.received.len() == 2)));
+    assert!((2..).zip(&*others).all(|(id, node)| node.received == [[id]; 2]));
+}
+
+#[test]
 fn a_connection_speaks_the_newest_version_that_both_ends_know() {
     for (theirs, agreed) in [(3u8, Format(3)), (200, Format::NEWEST)] {
         let mut nodes = [host(1, None)];

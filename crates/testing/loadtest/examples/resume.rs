@@ -2,24 +2,21 @@
 //!
 //! It starts three hosts, and exits with 1 if a player did not start from the last turn's snapshot, or was late.
 
+mod recorded;
+
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use ironfield_client::{Client, Options, Request};
-use ironfield_demo_game::{Script, World};
+use ironfield_demo_game::World;
 use ironfield_loadtest::api::{Api, retry_for};
 use ironfield_loadtest::cluster::{Cluster, Launch};
 use ironfield_protocol::api::{Created, Phase};
-use ironfield_protocol::replay::{Codec, Header, Replay};
-use ironfield_protocol::turn::{Event, Input, TurnWriter};
-use ironfield_protocol::{MatchSpec, SeatSet, TurnNumber};
+use ironfield_protocol::{MatchSpec, TurnNumber};
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 const WAIT_MAX: Duration = Duration::from_secs(120);
-
-/// How many inputs each seat has sent in a second of the match so far.
-const INPUTS_PER_S: u32 = 3;
 
 #[derive(Parser)]
 struct Args {
@@ -44,7 +41,7 @@ fn main() -> Result<()> {
     let api = Api::new(cluster.access())?;
     let setup = ironfield_demo_game::setup(args.state_bytes);
     let spec = MatchSpec { turn_hz: args.turn_hz, setup, ..MatchSpec::with_seats(args.seats) };
-    let log = record(&spec, args.minutes * 60 * u32::from(args.turn_hz))?;
+    let log = recorded::record(&spec, args.minutes * 60 * u32::from(args.turn_hz))?;
     let parent = retry_for(WAIT_MAX, || api.create_from("parent", log.clone()))?;
     play(&parent)?;
 
@@ -72,25 +69,6 @@ fn main() -> Result<()> {
     );
     ensure!(playing_s <= args.bound_s, "that is over {} s", args.bound_s);
     Ok(())
-}
-
-fn record(spec: &MatchSpec, turns: TurnNumber) -> Result<Vec<u8>> {
-    let (all, apart) = (SeatSet::all(spec.seats), (u32::from(spec.turn_hz) / INPUTS_PER_S).max(1));
-    let mut scripts = Vec::from_iter(all.iter().map(|seat| Script::new(spec.seed, seat)));
-    let mut log = Replay::new(Header { spec: spec.clone(), ..Header::default() });
-    for number in 0..turns {
-        let mut bytes = Vec::new();
-        let mut turn = TurnWriter::new(&mut bytes, number);
-        if number == 0 {
-            turn.event(Event::Started { present: all });
-        }
-        for seat in all.iter().filter(|it| (number + u32::from(it.0)).is_multiple_of(apart)) {
-            turn.input(Input { seat, seq: number, payload: &scripts[seat.index()].order(20) });
-        }
-        turn.finish(log.link());
-        log.push(&bytes)?;
-    }
-    Ok(log.write(Codec::Zstd))
 }
 
 /// Seats a player in each seat, who plays to the match's end. Once each has been given a new turn, this returns the

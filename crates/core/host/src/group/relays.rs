@@ -11,6 +11,7 @@ use crate::feeds::{Feed, feeds_max};
 use crate::group::command::Slot;
 use crate::group::state::{SavedTurn, State};
 use crate::ids::EdgeId;
+use crate::outbox::EdgeFrames;
 use ironfield_core_room::Room;
 use ironfield_protocol::limits::TURN_BYTES_MAX;
 use ironfield_protocol::turn::Turn;
@@ -113,16 +114,14 @@ impl Relays {
     }
 
     /// Sends a turn that has just been applied to every edge that asked for its room.
-    pub fn publish(&self, slot: Slot, turn: &SavedTurn, cx: &mut Context) {
+    pub fn publish(&self, slot: Slot, turn: &SavedTurn, cx: &Context, frames: &mut EdgeFrames) {
         let Some(leases) = self.leases.get(&slot) else { return };
         let Ok(number) = Turn::parse(turn.bytes()).map(|turn| turn.number()) else { return };
         for Lease { request, .. } in leases {
             // A replica that is catching up applies old turns, which the edge already has.
             if number >= request.from && cx.feeds.is_open(request.edge) {
-                cx.out.edge(
-                    request.edge,
-                    &ToEdge::Relayed { feed: request.feed, bytes: turn.bytes() },
-                );
+                let relayed = ToEdge::Relayed { feed: request.feed, bytes: turn.bytes() };
+                frames.put(request.edge, &relayed, &cx.out);
             }
         }
     }

@@ -8,6 +8,7 @@ use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::ids::EdgeId;
 use crate::interface::Effect;
+use ironfield_prefetch::GROUP;
 use ironfield_protocol::NodeId;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::{FeedCloseReason, FeedId, SEALED_TERM, ToEdge, ToHost};
@@ -74,6 +75,18 @@ impl Host {
             None => replica.sealed().is_some(),
         };
         placement::hears_only_its_zone(cell, now) && !self.replicas.iter().any(may_serve)
+    }
+
+    /// Starts to load what these frames from an edge will need, so that the waits for it overlap. It changes nothing.
+    pub fn prefetch_for_frames(&self, edge: EdgeId, bodies: &[&[u8]; GROUP]) {
+        let format = self.cx.out.edge_format(edge);
+        let feeds = bodies.map(|body| match format.decode(body) {
+            Ok(ToHost::Act { feed, .. }) => Some(feed),
+            _ => None,
+        });
+        let rooms = feeds.map(|feed| self.cx.feeds.find(edge, feed?));
+        let leaders = rooms.map(|room| self.replicas.get(room?.0)?.active()?.leader());
+        leaders.into_iter().flatten().for_each(|leader| leader.inbox.prefetch());
     }
 
     /// Handles one frame from an edge. A malformed frame closes the connection.
@@ -185,6 +198,11 @@ impl Host {
             && leader.inbox.keep(Feed { edge, id: feed }, slot, *seat, action)
         {
             return;
+        }
+        if let ToHost::Sample { .. } = message
+            && let Some(mut leading) = self.replicas.leading_aside(group, &mut self.cx)
+        {
+            return leading.on_feed(edge, feed, slot, message);
         }
         if matches!(message, ToHost::Attach { .. } | ToHost::Confirm { .. } | ToHost::Signal { .. })
         {

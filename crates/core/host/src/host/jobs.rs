@@ -75,6 +75,9 @@ impl Host {
                 {
                     sealed.on_archived(room, cx);
                 }
+                if ok {
+                    self.archive_next_result();
+                }
             }
             Done::ArchiveAnswered { room, term, answer } => {
                 cx.questions.remove(&room);

@@ -8,6 +8,7 @@ use crate::leader::state::{Leader, Leading};
 use crate::raft::log::Log;
 use crate::recovery::damage::{Damage, Extent};
 use crate::recovery::{Progress, Recovery};
+use crate::workers::Workers;
 use ironfield_protocol::{GroupId, Time};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
@@ -26,6 +27,7 @@ pub enum Replica {
 struct Scheduled {
     replica: Replica,
     wake: Time,
+    place_in_tick: Option<usize>,
 }
 
 /// All of a host's replicas, with their timers.
@@ -42,6 +44,7 @@ pub struct Replicas {
     pub finished: Vec<GroupId>,
     /// The replicas in recovery, some of which may be waiting their turn to copy a log.
     recovering: BTreeSet<GroupId>,
+    pub workers: Option<Box<dyn Workers>>,
 }
 
 impl Replica {
@@ -110,12 +113,12 @@ impl Replicas {
         if let Replica::Recovering(_) = replica {
             self.recovering.insert(id);
         }
-        self.all.insert(id, Scheduled { replica, wake: Time::NEVER });
+        self.all.insert(id, Scheduled { replica, wake: Time::NEVER, place_in_tick: None });
         self.woken.insert(id);
     }
 
     pub fn remove(&mut self, id: GroupId) -> Option<Replica> {
-        let Scheduled { replica, wake } = self.all.remove(&id)?;
+        let Scheduled { replica, wake, .. } = self.all.remove(&id)?;
         self.timers.remove(&(wake, id));
         self.recovering.remove(&id);
         Some(replica)
@@ -168,7 +171,19 @@ impl Replicas {
         }
     }
 
-    /// The same, with its inbox left as it is.
+    /// The same, for work that has no bearing on the rooms' sequencers. The inbox is left as it is.
+    pub fn leading_aside<'a>(
+        &'a mut self,
+        id: GroupId,
+        cx: &'a mut Context,
+    ) -> Option<Leading<'a>> {
+        match &mut self.all.get_mut(&id)?.replica {
+            Replica::Active(group) => group.leading_aside(cx),
+            _ => None,
+        }
+    }
+
+    /// The leader alone, with its inbox left as it is.
     pub fn leader(&mut self, id: GroupId) -> Option<&mut Leader> {
         match &mut self.all.get_mut(&id)?.replica {
             Replica::Active(group) => group.leader_mut(),
@@ -229,16 +244,26 @@ impl Replicas {
         let mut woken = std::mem::take(&mut self.woken);
         due.iter().for_each(|id| _ = woken.remove(id));
         due.extend(woken);
+        for (place, id) in due.iter().enumerate() {
+            self.all.get_mut(id).into_iter().for_each(|it| it.place_in_tick = Some(place));
+        }
+        let mut active = Vec::from_iter(self.all.values_mut().filter_map(|it| {
+            let place = it.place_in_tick.take()?;
+            if let Replica::Active(group) = &mut it.replica { Some((place, group)) } else { None }
+        }));
+        active.sort_unstable_by_key(|it| it.0);
+        let mut active = Vec::from_iter(active.into_iter().map(|it| &mut **it.1));
+        Group::tick(&mut active, self.workers.as_deref(), cx);
         for id in due {
-            self.tick_one(id, cx);
+            self.finish_tick(id, cx);
         }
     }
 
-    fn tick_one(&mut self, id: GroupId, cx: &mut Context) {
+    /// Sets a replica's timer. One that is not active is ticked first.
+    fn finish_tick(&mut self, id: GroupId, cx: &mut Context) {
         let Some(scheduled) = self.all.get_mut(&id) else { return };
         let wake = match &mut scheduled.replica {
             Replica::Active(group) => {
-                group.tick(cx);
                 self.disbanded.extend(group.state.is_disbanded().then_some(id));
                 group.deadline(cx)
             }

@@ -12,6 +12,17 @@ impl Host {
         self.cx.uploader.begin_writes(self.cx.now, &mut self.cx.out);
     }
 
+    /// Gives the place of a result that has been written to one that waits. Its group would ask only at its next review.
+    pub(super) fn archive_next_result(&mut self) {
+        // Snapshots begin only while the results leave a place free.
+        self.run_uploader();
+        if let Some(room) = self.cx.uploader.next_result(self.cx.now)
+            && let Some(mut leading) = self.replicas.leading_aside(room.group(), &mut self.cx)
+        {
+            leading.offer_to_archive(room);
+        }
+    }
+
     /// Frees what no room needs any more, and compares this host's use of the archive with that of the others.
     pub(super) fn review_uploader(&mut self) {
         let (cx, replicas) = (&mut self.cx, &mut self.replicas);

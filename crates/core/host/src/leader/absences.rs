@@ -162,7 +162,11 @@ impl Leading<'_> {
     /// Notes what has changed for the players who are away. It is called twice a second.
     pub(super) fn review_absences(&mut self, slot: Slot, hosted: &Hosted) {
         let Some(led) = self.leader.led(slot) else { return };
-        let (absentees, seats) = (&mut led.subscribers.absentees, hosted.room.whereabouts());
+        let absentees = &mut led.subscribers.absentees;
+        if absentees.unseen.is_empty() && absentees.gone.is_empty() {
+            return;
+        }
+        let seats = hosted.room.whereabouts();
         for seat in (absentees.unseen & seats.missing).iter() {
             absentees.unseen.remove(seat);
             // The player of a pass that has just been reissued has yet to come.

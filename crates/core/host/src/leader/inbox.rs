@@ -1,11 +1,12 @@
 //! The inputs and hash reports that have come for a group's rooms, end to end in one buffer.
 //!
 //! They do nothing until a turn closes. Handing each to its room on arrival would load that room from
-//! memory for every one, and again for the close. So they wait here until the leader next does anything
-//! else, which is nearly always that close.
+//! memory for every one, and again for the close. So they wait here until that close, or until an edge or a call
+//! asks anything else of the group.
 
 use crate::feeds::Feed;
 use crate::group::command::Slot;
+use ironfield_prefetch as prefetch;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::{InputSeq, Seat, StateHash, TurnNumber};
 use std::ops::Range;
@@ -47,6 +48,12 @@ impl Inbox {
         };
         self.actions.push(Waiting { feed, slot, seat, kind });
         true
+    }
+
+    /// Starts to load the memory that the next action will take.
+    pub fn prefetch(&self) {
+        prefetch::end(&self.actions);
+        prefetch::room_after(&self.payloads);
     }
 
     pub(super) fn action(&self, waiting: &Waiting) -> Action<'_> {

@@ -10,6 +10,7 @@ use crate::leader::moves::work_of;
 use crate::leader::state::{Leading, Retirement};
 use crate::raft::members::{Change, REPLICAS};
 use ironfield_core_room::Sequencer;
+use ironfield_prefetch as prefetch;
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::{MatchId, NodeId, Time};
 use std::ops::ControlFlow;
@@ -128,6 +129,10 @@ impl Leading<'_> {
         let (mut live, mut turns_per_s, mut rates, mut unarchived) = (0, 0, 0u64, 0);
         self.leader.maintenance.work = 0;
         for (slot, hosted) in self.state.rooms() {
+            self.state.prefetch_after(slot);
+            prefetch::ahead(&self.leader.rooms, slot.0 as usize, |led, depth| {
+                led.iter().for_each(|led| led.subscribers.prefetch_absentees(depth));
+            });
             self.review_absences(slot, hosted);
             self.review_lags(slot, hosted);
             if hosted.is_over() {
@@ -240,6 +245,15 @@ impl Leading<'_> {
 
     fn release(&mut self, command: Command) -> Option<Retirement> {
         self.consensus.propose(&command, self.cx).map(|_| Retirement::Released)
+    }
+
+    /// Begins to write a match that waits for the archive, if there is a place for it.
+    pub fn offer_to_archive(&mut self, id: MatchId) {
+        if let Ok((slot, hosted)) = self.state.find(id)
+            && let Some(Retirement::Ended { .. }) = self.leader.led(slot).map(|it| it.retirement)
+        {
+            self.retire(slot, hosted);
+        }
     }
 
     /// Notes that the archive has this match, so that it can be released after lingering.

@@ -1,8 +1,10 @@
 //! Tells edges which of their players' hash reports are saved. No turn shows that, and an edge keeps
 //! each report for the next leader until it is told. A receipt also says whether the seat has been given up.
 
-use crate::leader::state::{Leading, Led};
+use crate::context::Context;
+use crate::leader::state::{Leader, Led};
 use crate::leader::subscribers::{Holder, Receipt};
+use crate::outbox::EdgeFrames;
 use ironfield_protocol::upstream::ToEdge;
 
 impl Led {
@@ -17,15 +19,15 @@ impl Led {
     }
 }
 
-impl Leading<'_> {
+impl Leader {
     /// Sends the receipts that waited for entry `index` to be saved.
-    pub(super) fn send_receipts(&mut self, index: u64) {
+    pub fn send_receipts(&mut self, index: u64, cx: &Context, frames: &mut EdgeFrames) {
         while let Some((_, Receipt { holder: Holder { feed, conn }, seat, reports, departure })) =
-            self.leader.receipts.pop_front_if(|(at, _)| *at <= index)
+            self.receipts.pop_front_if(|(at, _)| *at <= index)
         {
-            if self.cx.feeds.is_open(feed.edge) {
+            if cx.feeds.is_open(feed.edge) {
                 let receipt = ToEdge::Receipt { feed: feed.id, seat, conn, reports, departure };
-                self.cx.out.edge(feed.edge, &receipt);
+                frames.put(feed.edge, &receipt, &cx.out);
             }
         }
     }

@@ -23,18 +23,25 @@ pub const UPLOADING_BYTES_MAX: u32 = 256 << 20;
 /// large ones cannot hold it up.
 const SMALL_SNAPSHOT_BYTES: u32 = 256 << 10;
 
-fn upload_len_max(uploading: u32) -> u32 {
+pub(super) fn upload_len_max(uploading: u32) -> u32 {
     if uploading > UPLOADING_BYTES_MAX { SMALL_SNAPSHOT_BYTES } else { u32::MAX }
 }
 
 impl Leading<'_> {
     pub(super) fn perform_room_effects(&mut self, slot: Slot) {
         let Some(hosted) = self.state.get(slot) else { return };
-        let (room, term) = (hosted.id, self.leader.term);
-        while let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot)
+        while let Some(Led { sequencer: Some(sequencer), .. }) = self.leader.led(slot)
             && let Some(room_effect) =
                 sequencer.poll_within(self.cx.now, &hosted.room, upload_len_max(self.cx.uploading))
         {
+            self.perform_room_effect(slot, room_effect);
+        }
+    }
+
+    pub(super) fn perform_room_effect(&mut self, slot: Slot, room_effect: RoomEffect) {
+        let Some(hosted) = self.state.get(slot) else { return };
+        let (room, term) = (hosted.id, self.leader.term);
+        if let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot) {
             match room_effect {
                 RoomEffect::AskUpload { seat, turn } => {
                     if let Some(feed) = subscribers.holder(seat) {

@@ -145,7 +145,10 @@ impl Leading<'_> {
     pub(super) fn review_lags(&mut self, slot: Slot, hosted: &Hosted) {
         let Some(led) = self.leader.led(slot) else { return };
         let Subscribers { places, overdue, .. } = &mut led.subscribers;
-        let late = hosted.room.seats_with_overdue_hashes();
+        let mut late = hosted.room.seats_with_overdue_hashes().peekable();
+        if late.peek().is_none() && overdue.is_empty() {
+            return;
+        }
         let connected = late.filter(|&seat| places[seat].holder.is_some());
         let now = BTreeMap::from_iter(connected.filter_map(|seat| {
             Some((seat, turns_since_hash_was_due(hosted, seat, &places[seat])?))

@@ -4,6 +4,7 @@ use crate::context::Context;
 use crate::feeds::Feed;
 use crate::group::state::SavedTurn;
 use crate::leader::absentees::Absentees;
+use crate::outbox::EdgeFrames;
 use ironfield_core_room::Room;
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::signal::SignalRate;
@@ -36,15 +37,22 @@ impl Subscribers {
         }
     }
 
+    pub fn prefetch_absentees(&self, depth: Depth) {
+        if depth == Depth::Child {
+            prefetch::value(&self.absentees.gone);
+            prefetch::value(&self.absentees.unseen);
+        }
+    }
+
     pub fn prefetch_holder(&self, seat: Seat, depth: Depth) {
         if depth == Depth::Entry {
             prefetch::value(&self.places[seat].holder);
         }
     }
 
-    pub fn send(&self, turn: &SavedTurn, cx: &mut Context) {
+    pub fn send(&self, turn: &SavedTurn, cx: &Context, frames: &mut EdgeFrames) {
         for (feed, _) in &self.feeds {
-            cx.out.edge(feed.edge, &ToEdge::Turn { feed: feed.id, bytes: turn.bytes() });
+            frames.put(feed.edge, &ToEdge::Turn { feed: feed.id, bytes: turn.bytes() }, &cx.out);
         }
     }
 

@@ -44,6 +44,10 @@ const SMALL_COHORT_SEATS: u32 = 500;
 /// 40 closes a second.
 const TURNS_PER_S_FOR_A_SEAT: u32 = 8;
 
+/// A cohort has about this many rooms at most, however few seats they have. The replica thread does nothing else while
+/// it closes or applies their turns, and a close that is over 4 ms late loses time.
+const ROOMS_MAX: u32 = 2000;
+
 /// The most seats that a host with this load should gather. A large cohort costs its last players time and saves the
 /// host's, so a host that has time to spare keeps them small.
 pub fn seats_worth_gathering(turns_per_s: u32) -> u32 {
@@ -94,6 +98,11 @@ impl Cohorts {
         self.seats_max = seats_max;
     }
 
+    fn seats_taken_by(&self, load: Load) -> u32 {
+        let least = load.rooms.saturating_mul(self.seats_max.div_ceil(ROOMS_MAX));
+        least.max(load.seats + load.seats_on_tcp)
+    }
+
     /// The first close that is booked for after `now`.
     pub fn next_close(&self, now: Time) -> Time {
         let next = |cohorts: &BTreeMap<Time, Cohort>| {
@@ -102,9 +111,10 @@ impl Cohorts {
         self.by_rate.values().filter_map(next).min().unwrap_or(Time::NEVER)
     }
 
-    /// The next close of the fullest cohort that has room for `seats` more. A new schedule can start
+    /// The next close of the fullest cohort that has room for `load` too. A new schedule can start
     /// there at no cost.
-    pub fn vacancy(&self, now: Time, turn_hz: u8, seats: u32) -> Option<Time> {
+    pub fn vacancy(&self, now: Time, turn_hz: u8, load: Load) -> Option<Time> {
+        let seats = self.seats_taken_by(load);
         let upcoming = self.by_rate.get(&turn_hz)?.range(now..);
         let with_room =
             upcoming.filter(|(_, cohort)| cohort.seats.saturating_add(seats) <= self.seats_max);
@@ -115,13 +125,13 @@ impl Cohorts {
     /// move.
     pub fn book(&mut self, turn_hz: u8, pace: &mut Pace, load: Load) {
         let (was_due, period, seats_max) = (pace.was_due(), pace.period(), self.seats_max);
+        let seats = self.seats_taken_by(load);
         let cohorts = self.by_rate.entry(turn_hz).or_default();
         while cohorts.first_key_value().is_some_and(|(&due, _)| due < was_due) {
             cohorts.pop_first();
         }
         // Every group of a cohort sees the same past bookings, so they all decide alike.
         let own = cohorts.get(&was_due).copied().unwrap_or_default();
-        let seats = load.seats + load.seats_on_tcp;
         let own_seats = own.seats.max(seats);
         let fits = |other: &Cohort| other.seats + own_seats <= seats_max;
         let mut later = cohorts.range(was_due..).filter(|(due, _)| **due > was_due);

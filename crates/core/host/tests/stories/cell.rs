@@ -133,6 +133,10 @@ pub struct Cell {
     pub seal_events: Vec<ironfield_protocol::GroupId>,
     /// Changes the settings of every host that starts from now on.
     pub configure: Option<fn(&mut Config)>,
+    /// Makes the workers of every host that starts from now on.
+    pub workers: Option<fn() -> Box<dyn Workers>>,
+    /// If this is set, it gets all the bytes that hosts send or log.
+    pub transcript: Option<Vec<(NodeId, Vec<u8>)>>,
     /// Each turn that reached the edge, and when it first did.
     pub turns: Vec<(Time, Vec<u8>)>,
     /// Each relayed turn, and when it came.
@@ -240,6 +244,7 @@ impl Cell {
         };
         self.configure.inspect(|configure| configure(&mut config));
         let mut host = Host::new(config, restored, self.now);
+        self.workers.inspect(|workers| host.set_workers(workers()));
         let zone = |id| self.zones.get(&id).cloned().unwrap_or_default();
         let member = |&id: &NodeId| Member { id, machine: id.to_string(), zone: zone(id) };
         host.handle(self.now, Input::Roster(self.disks.keys().map(member).collect()));
@@ -412,6 +417,13 @@ impl Cell {
             effects.extend(std::iter::from_fn(|| host.poll()).map(|effect| (id, effect)));
         }
         for (from, effect) in effects {
+            if let Some(transcript) = &mut self.transcript
+                && let Effect::ToPeer { frames: bytes, .. }
+                | Effect::ToEdge { frames: bytes, .. }
+                | Effect::Log { bytes, .. } = &effect
+            {
+                transcript.push((from, bytes.clone()));
+            }
             match effect {
                 Effect::ToPeer { channel: PeerChannel::Bulk, .. } if !self.bulk_delay.is_zero() => {
                     self.in_transit.push((self.now + self.bulk_delay, from, effect));

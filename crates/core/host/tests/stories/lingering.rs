@@ -1,11 +1,11 @@
 //! How long an ended match stays on its replicas.
 
 use crate::cell::Cell;
-use ironfield_core_host::{Call, Input};
+use ironfield_core_host::{Call, Input, Reply};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::parts::Part;
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
-use ironfield_protocol::{MatchId, NodeId, Seat, StateHash, frame};
+use ironfield_protocol::{MatchId, MatchSpec, NodeId, Seat, StateHash, frame};
 
 const READER: FeedId = FeedId(1000);
 
@@ -145,4 +145,19 @@ fn the_evidence_of_an_ended_match_outlasts_a_handover_in_an_outage_of_the_archiv
     cell.archive_is_down = false;
     cell.idle_s(12);
     assert_eq!(cell.evidence.len(), 2);
+}
+
+#[test]
+fn matches_that_end_together_are_archived_as_fast_as_the_store_takes_them() {
+    let mut cell = Cell::new(3);
+    let spec = MatchSpec { start_timeout_s: 0, abandon_after_s: 5, ..Default::default() };
+    for _ in 0..100 {
+        let Ok(Reply::Id(id)) = cell.call(NodeId(1), Call::Allocate) else { panic!("no id") };
+        cell.call(NodeId(1), crate::cell::create_call(id, spec.clone())).unwrap();
+    }
+    while cell.archived.is_empty() {
+        cell.run_ms(10);
+    }
+    cell.run_ms(1100);
+    assert_eq!(cell.archived.len(), 100);
 }

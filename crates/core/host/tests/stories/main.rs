@@ -43,6 +43,7 @@ mod untraced;
 mod uploader;
 mod uploads;
 mod witness;
+mod workers;
 mod zones;
 
 use cell::{Cell, Disk, MATCH_BYTES_MAX, create_call};

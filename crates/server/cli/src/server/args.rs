@@ -193,10 +193,10 @@ pub struct ReplicaArgs {
     pub rooms_per_group: Option<u32>,
     /// Groups close their turns together, which saves CPU, while they have at most this many seats
     /// in all, or fewer on a quiet host, with those on TCP counted twice; 0 keeps every group apart
-    /// [default: 1400, or 2500 if a raw UDP sender serves all]
+    /// [default: 1400 for each four edge threads, or 2500 if a raw UDP sender serves all]
     #[arg(long, help_heading = "Tuning")]
     pub cohort_seats: Option<u32>,
-    /// No new match is placed on a host that holds this many replicas [default: 30000]
+    /// No new match is placed on a host that holds this many replicas [default: 30000, or 15000 for each four edge threads if that is more]
     #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = "Tuning")]
     pub rooms_max: Option<u32>,
     /// A host that is silent this long loses the groups that it leads: 40 to 400 [default: 100]

@@ -14,6 +14,12 @@ use std::time::Duration;
 /// A raw sender serves this many seats in the time that a socket takes for the usual cohort.
 const RAW_SENDER_COHORT_SEATS: u32 = 2500;
 
+/// One thread can do the rooms' work for the players of this many edge threads.
+const EDGE_THREADS_FOR_A_ROOM_THREAD: usize = 4;
+
+/// A host holds this many replicas for each such thread, if that is more than the usual limit.
+const ROOMS_FOR_A_ROOM_THREAD: usize = 15_000;
+
 /// The most threads that a node uses by default. Each edge thread keeps a connection to every host,
 /// so an operator has to ask for more.
 const THREADS_DEFAULT_MAX: usize = 16;
@@ -165,6 +171,11 @@ impl NodeArgs {
         (threads - usize::from(is_host)).max(1)
     }
 
+    /// How many threads of a host share the work on its rooms, counting the replica thread.
+    fn room_threads(&self) -> usize {
+        self.edge_threads(true).div_ceil(EDGE_THREADS_FOR_A_ROOM_THREAD)
+    }
+
     pub fn edge_tuning(&self) -> ironfield_server_edge::Tuning {
         let mut tuning = ironfield_server_edge::Tuning::default();
         set(&mut tuning.tick, self.edge_tick_us.map(Duration::from_micros));
@@ -187,6 +198,8 @@ impl ReplicaArgs {
         {
             config.cohort_seats_max = RAW_SENDER_COHORT_SEATS;
         }
+        config.cohort_seats_max *= node.room_threads() as u32;
+        config.rooms_max = config.rooms_max.max(ROOMS_FOR_A_ROOM_THREAD * node.room_threads());
         set(&mut config.cohort_seats_max, self.cohort_seats);
         set(&mut config.rooms_per_group, self.rooms_per_group.map(|count| count as usize));
         set(&mut config.rooms_max, self.rooms_max.map(|count| count as usize));
@@ -209,6 +222,7 @@ impl ReplicaArgs {
         set(&mut tuning.sync_batch, self.sync_batch_us.map(Duration::from_micros));
         set(&mut tuning.disk_reserve_bytes, self.disk_reserve_mib.map(|mib| u64::from(mib) << 20));
         tuning.budgets = !node.no_budgets;
+        tuning.room_threads = node.room_threads();
         tuning
     }
 

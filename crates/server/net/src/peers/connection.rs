@@ -222,8 +222,12 @@ impl Connection {
         }
     }
 
+    pub fn has_unsent(&self) -> bool {
+        self.backlog() > 0 || self.stream.has_unsent()
+    }
+
     pub fn flush(&mut self, now: Time) -> io::Result<()> {
-        if self.backlog() == 0 && !self.stream.has_unsent() {
+        if !self.has_unsent() {
             return Ok(());
         }
         self.sent += self.stream.send(&self.outbox[self.sent..])?;

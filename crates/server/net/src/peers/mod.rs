@@ -21,6 +21,9 @@ use ironfield_protocol::{CellId, NodeId, NodeInfo, Time};
 use ironfield_server_membership::Membership;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token, Waker, event::Event};
+use rayon::ThreadPool;
+use rayon::iter::Either;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 use std::cmp::Reverse;
@@ -49,6 +52,9 @@ const ROUND_TRIP_MAX: Duration = Duration::from_secs(8);
 
 /// How often the bytes sent to other servers are added to the metrics.
 const COUNT_EVERY: Duration = Duration::from_secs(1);
+
+/// It takes this many writes to be worth waking another thread.
+const WRITES_FOR_A_THREAD: usize = 5;
 
 /// What a connection is for. Two servers have a separate connection for each purpose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -286,16 +292,32 @@ impl PeerConnections {
     /// Writes everything that was queued since the last call, with one system call for each
     /// connection.
     pub fn flush(&mut self, now: Time) {
-        for (_, end) in self.local_ends.iter_mut().filter(|(_, end)| !end.outbox.is_empty()) {
-            end.flush();
-            end.is_closed |= end.backlog() > BACKLOG_MAX;
-        }
-        for (_, connection) in
-            self.connections.iter_mut().filter(|(_, connection)| connection.failure.is_none())
-        {
-            if let Err(error) = connection.flush(now) {
-                (connection.failure, self.deadline) = (Some(error), now);
+        self.flush_on(None, now);
+    }
+
+    /// The same, but the threads of `pool` share the writes if there are many. Each write wakes its reader, which costs
+    /// more than its bytes do.
+    pub fn flush_on(&mut self, pool: Option<&ThreadPool>, now: Time) {
+        let ends =
+            self.local_ends.iter_mut().map(|(_, end)| end).filter(|it| !it.outbox.is_empty());
+        let sockets = self.connections.iter_mut().map(|(_, connection)| connection);
+        let sockets = sockets.filter(|it| it.failure.is_none() && it.has_unsent());
+        let mut writers = Vec::from_iter(ends.map(Either::Left).chain(sockets.map(Either::Right)));
+        let write = |writer: &mut Either<&mut local::End, &mut Connection>| match writer {
+            Either::Left(end) => {
+                end.flush();
+                end.is_closed |= end.backlog() > BACKLOG_MAX;
             }
+            Either::Right(connection) => connection.failure = connection.flush(now).err(),
+        };
+        match pool.filter(|_| writers.len() >= 2 * WRITES_FOR_A_THREAD) {
+            Some(pool) => pool.install(|| {
+                writers.par_iter_mut().with_min_len(WRITES_FOR_A_THREAD).for_each(write);
+            }),
+            None => writers.iter_mut().for_each(write),
+        }
+        if writers.iter().any(|it| matches!(it, Either::Right(it) if it.failure.is_some())) {
+            self.deadline = now;
         }
     }
 
@@ -347,7 +369,16 @@ impl PeerConnections {
         }
     }
 
-    /// The same, but a thread of this process finds them only when it next wakes.
+    /// The same, with no copy if nothing else is queued.
+    pub fn send_buffer(&mut self, id: ConnectionId, frames: Vec<u8>) {
+        match self.out(id) {
+            Some(out) if out.is_empty() => *out = frames,
+            Some(out) => out.extend_from_slice(&frames),
+            None => {}
+        }
+    }
+
+    /// Like [`send`](Self::send), but a thread of this process finds the frames only when it next wakes.
     pub fn send_without_waking(&mut self, id: ConnectionId, frames: &[u8]) {
         match self.local_end(id) {
             Some(end) => end.outbox.extend_from_slice(frames),

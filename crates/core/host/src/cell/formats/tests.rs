@@ -78,7 +78,7 @@ fn a_committed_entry_that_cannot_be_read_stops_the_host() {
         let (mut cx, state) = (context(), Format::FIRST.tagged(&State::default()));
         let log = log(state, &[Format::FIRST.tagged(&Command::Barrier), command, compact.clone()]);
         let mut group = Group::resume(GROUP, log, &mut cx).unwrap();
-        group.tick(&mut cx);
+        Group::tick(&mut [&mut group], None, &mut cx);
         assert_eq!(cx.out.halted(), Some(&why.in_reading(format!("entry 3 of group {GROUP}"))));
         assert!(cx.out.pop().is_none());
     }

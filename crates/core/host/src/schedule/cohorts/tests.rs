@@ -76,7 +76,7 @@ fn a_host_without_idle_time_spreads_its_cohorts_over_the_period() {
     host.run(10, Duration::default);
     assert_eq!(host.sizes(), [3; 13]);
     assert!(host.cohorts().windows(2).all(|pair| pair[1].0 - pair[0].0 >= ms(6)));
-    assert_eq!(host.cohorts.vacancy(host.now, 10, 1), None);
+    assert_eq!(host.cohorts.vacancy(host.now, 10, Load { seats: 1, ..Load::default() }), None);
     assert!(host.run(400, Duration::default) >= 3998);
 }
 
@@ -113,8 +113,19 @@ fn a_new_schedule_is_offered_the_fullest_cohort_that_has_room_for_it() {
     let mut host = Host::new([0, 0, 0, 25, 50, 50, 75, 75, 75].map(|at_ms| (10, at_ms * 1000)));
     host.run(1, Duration::default);
     let of_size = |size| host.cohorts().into_iter().find(|it| it.1 == size).map(|it| it.0);
-    let vacancy = |seats| host.cohorts.vacancy(host.now, 10, seats);
+    let vacancy = |seats| host.cohorts.vacancy(host.now, 10, Load { seats, ..GROUP });
     assert_eq!([500, 1000, 1001].map(vacancy), [of_size(2), of_size(1), None]);
+}
+
+#[test]
+fn a_large_cohort_is_limited_by_its_rooms_too() {
+    let (mut cohorts, solos) = (Cohorts::new(10_000), Load { seats: 100, ..GROUP });
+    for groups in 1..=20 {
+        let mut pace = Pace::after(Time::ZERO, Time::ZERO, ms(100));
+        pace.closed(pace.due());
+        cohorts.book(10, &mut pace, solos);
+        assert_eq!(cohorts.vacancy(Time::ZERO, 10, solos).is_some(), groups < 20);
+    }
 }
 
 #[test]
