@@ -86,6 +86,24 @@ pub struct MatchStatus {
 }
 
 impl MatchStatus {
+    /// Makes this status that of a match which was cut off, and takes out what only the later turns said.
+    pub fn cut(&mut self, cut_off: CutOff) {
+        let (room, turns) = (&mut self.room, cut_off.turns);
+        (room.turns, room.paused_by, room.end_reason) = (turns, None, None);
+        room.phase = Phase::CutOff;
+        room.final_hashes.clear();
+        room.snapshots.retain(|&turn| turn < turns);
+        room.divergences.retain(|divergence| divergence.turn < turns);
+        if let Some(result) = &mut self.result {
+            (result.agreement, result.ended_unix_s) = (None, None);
+            for seat in result.seats.iter_mut().filter(|it| it.turns_at_outcome > Some(turns)) {
+                (seat.finished, seat.outcome, seat.turns_at_outcome) = (false, None, None);
+            }
+        }
+        self.archived_snapshots.retain(|it| it.claim.turn < turns);
+        (self.held, self.suspended, self.cut_off) = (false, false, Some(cut_off));
+    }
+
     /// Whether a seal has cut the match off, so that its last removals and substitutions may be lost.
     pub fn is_sealed(&self) -> bool {
         self.cut_off.as_ref().is_some_and(|it| it.reason == crate::CutOffReason::Sealed)
@@ -631,7 +649,7 @@ pub enum FeedEvent {
     /// An operator has sealed a group of matches, or given it up. Any match of it that no remaining disk knows
     /// is lost, and gets no event of its own. Only a reader that asks gets these.
     Sealed {
-        /// The group, as `health` names it.
+        /// The group, as `health` names it. It is all zeros if a whole cell was lost.
         group: GroupId,
         /// What the id of each of its matches begins with.
         id_prefix: String,

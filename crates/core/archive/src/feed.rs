@@ -84,15 +84,9 @@ impl FeedWriter {
 
     /// The match's divergences that this host has not put in the feed.
     pub fn unannounced(&self, status: &MatchStatus) -> Vec<FeedEvent> {
-        let divergences = status.room.divergences.iter();
-        divergences
-            .filter(|divergence| !self.announced.contains(&(status.id, divergence.turn)))
-            .map(|divergence| FeedEvent::Divergence {
-                match_id: status.id,
-                label: status.label.clone(),
-                divergence: divergence.clone(),
-            })
-            .collect()
+        let both = divergences_of(status).zip(&status.room.divergences);
+        let new = both.filter(|(_, it)| !self.announced.contains(&(status.id, it.turn)));
+        new.map(|(event, _)| event).collect()
     }
 
     pub fn enqueue(&mut self, request: RequestId, events: Vec<FeedEvent>) {
@@ -171,4 +165,13 @@ fn status_in(event: &FeedEvent) -> Option<Name> {
         }
         FeedEvent::Divergence { .. } | FeedEvent::Sealed { .. } => None,
     }
+}
+
+/// An event for each of the match's divergences.
+pub fn divergences_of(status: &MatchStatus) -> impl Iterator<Item = FeedEvent> {
+    status.room.divergences.iter().map(|divergence| FeedEvent::Divergence {
+        match_id: status.id,
+        label: status.label.clone(),
+        divergence: divergence.clone(),
+    })
 }

@@ -5,7 +5,8 @@
 //! a result can fetch the replay. A match that was cut off is stored in the same way, under names
 //! that leave room for a longer prefix, or for its true result, to turn up later.
 //!
-//! It also decides what a reader of the feed must list (`heads`) and fetch (`page`).
+//! It also decides what a reader of the feed must list (`heads`) and fetch (`page`), and what becomes of a lost
+//! cell's matches (`rescue`).
 //!
 //! This crate does no I/O and reads no clock. The server (`ironfield-server-archive`) and the
 //! simulator both drive an [`Archiver`]: they carry out its [`Effect`]s and tell it how each write
@@ -22,7 +23,9 @@ mod heads;
 mod keeper;
 mod name;
 mod page;
+mod piece;
 mod requests;
+mod rescue;
 
 pub use archiver::{Archiver, Content, Effect, Ended, RequestId, WriteId, status_json};
 pub use attachment::Attachment;
@@ -31,4 +34,6 @@ pub use heads::{Head, Heads, HeadsReport, Stream, Unread};
 pub use keeper::{Keeper, is_majority, with_failure_domains};
 pub use name::Name;
 pub use page::{BatchId, FETCHES_MAX, PAGE_EVENTS, PageReader, Positions};
+pub use piece::{Listed, Piece, PieceName, Place, TooNew};
 pub use requests::{Patience, Requests, SILENCE_MAX, Try};
+pub use rescue::{Rescue, Rescued};

@@ -36,6 +36,7 @@ use crate::schedule::pace::Closings;
 use crate::storage::compaction::Compaction;
 use crate::storage::segments::Loss;
 use crate::timeline::data::STANDS_STILL_AFTER;
+use crate::uploader::copies::Original;
 use crate::wire::RaftMessage;
 use crate::workers::{self, Output, Workers};
 use bytes::Bytes;
@@ -133,6 +134,13 @@ impl Group {
     /// The last entry that was applied.
     pub fn applied(&self) -> Position {
         self.applied
+    }
+
+    /// What the store's live copy is to follow, if this replica leads and its last segment is on the disk.
+    pub fn original(&self) -> Option<Original<'_>> {
+        let (state, checkpoint) = (&self.state, &self.consensus.log().checkpoint);
+        let original = Original { state, checkpoint, applied: self.applied };
+        (self.leader.is_some() && self.compaction.has_written_all()).then_some(original)
     }
 
     /// Whether nothing is known to have been committed since the group's founding.

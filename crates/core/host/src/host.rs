@@ -4,6 +4,7 @@
 mod allocation;
 mod api;
 mod balancing;
+mod copying;
 mod departures;
 mod disbanding;
 mod doubts;

@@ -10,6 +10,7 @@ use crate::ids::{BatchNumber, EdgeId, SegmentId, SegmentNumber};
 use crate::storage::late_reports_job::{LateReportsError, LateReportsJob};
 use crate::storage::notes::Marker;
 use bytes::Bytes;
+use ironfield_core_archive::{Piece, PieceName};
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::Urgency;
@@ -274,6 +275,35 @@ pub enum Job {
         evidence: Box<ironfield_core_room::Evidence>,
         packed: Bytes,
     },
+    /// Work on the store's live copy of this group. A group has one such job at a time.
+    Copy(GroupId, Box<CopyStep>),
+}
+
+/// What to do with a group's live copy.
+#[derive(Debug)]
+pub enum CopyStep {
+    /// Find out which pieces the store has.
+    Look,
+    /// Store a piece, after [`CopyStep::read_blocks`]. Once that has succeeded, delete these others in order.
+    Update { write: Option<Piece>, delete: Vec<PieceName> },
+}
+
+impl CopyStep {
+    /// Fills the blocks of its piece with the turns that `read` finds on the disk, or names a segment that is unreadable.
+    pub fn read_blocks(
+        &mut self,
+        mut read: impl FnMut(MatchId, SegmentNumber) -> Option<Bytes>,
+    ) -> Result<(), SegmentId> {
+        if let CopyStep::Update { write: Some(piece), .. } = self
+            && let Some((term, count)) = piece.name.segment
+        {
+            let id = SegmentId { group: piece.group, number: SegmentNumber { term, count } };
+            for (room, turns) in &mut piece.blocks {
+                *turns = read(*room, id.number).ok_or(id)?;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Names a piece of evidence that the leader of this `term` wants archived.
@@ -356,6 +386,12 @@ pub enum Done {
         groups: Vec<GroupId>,
         ok: bool,
     },
+    /// A [`Job::Copy`] has ended. `found` has the pieces that a look has found.
+    Copied {
+        group: GroupId,
+        ok: bool,
+        found: Option<Vec<PieceName>>,
+    },
     /// It is `None` if the request failed, or if the store lacks the cell's mark.
     Witnessed(Option<StoredRecord>),
     /// `ok` is set only if the archive holds the snapshot durably.
@@ -398,6 +434,8 @@ pub struct Stats {
     pub oldest_result_wait_seconds: u64,
     /// The same, among ended matches, snapshots and evidence.
     pub oldest_upload_wait_seconds: u64,
+    /// How long the store's live copy of some group that this host leads has been overdue.
+    pub oldest_live_copy_wait_seconds: u64,
 
     /// Turns saved in rooms that this host leads, not counting those loaded from a recorded log.
     pub turns_saved: u64,

@@ -1,15 +1,18 @@
 //! Decides which of a host's writes go to the archive, and when. `journal/uploader.md` has the reasoning.
 //!
-//! There are three kinds. Each has limits of its own, so none can crowd another out:
+//! There are four kinds. Each has limits of its own, so none can crowd another out:
 //!
 //! - `results` are ended matches and cut-offs. They wait on the replicas' disks, and take no memory until they begin.
 //! - `evidence` of a divergence has no other copy, and is kept whoever leads its match.
 //! - `saves` are snapshots. They get a budget of bytes before any seat is asked for them.
+//! - `copies` are the turns of live matches, in case the whole cell is lost. They give way to all the others, and their
+//!   failures hold none of those up.
 //!
 //! While writes fail, the host tries one at a time (`backoff`). If other hosts' writes succeed meanwhile, it
 //! lets those hosts lead (`standing`).
 
 mod backoff;
+pub mod copies;
 mod evidence;
 mod results;
 mod saves;
@@ -27,6 +30,7 @@ pub struct Uploader {
     results: results::Results,
     pub evidence: evidence::EvidenceWrites,
     pub saves: saves::Saves,
+    pub copies: copies::Copies,
     backoff: Backoff,
     pub standing: standing::Standing,
     /// As of the last [`review`](Self::review).
@@ -102,6 +106,14 @@ impl Uploader {
         if !self.results.is_full() {
             self.saves.begin_writes(now, &mut admit, out);
         }
+    }
+
+    /// Whether a job of a live copy may begin. It takes only slots and bytes that the other writes have left.
+    pub fn may_copy(&self, now: Time) -> bool {
+        self.copies.may_begin(now)
+            && !self.backoff.is_backing_off()
+            && !self.results.is_full()
+            && self.saves.can_spare(self.copies.bytes() + copies::JOB_BYTES)
     }
 
     /// Forgets the results that no group asks about any more, and measures the waits. Call it once a second, with

@@ -98,6 +98,11 @@ impl View {
         self.record(cell).is_some_and(|record| record.retired)
     }
 
+    /// Whether `cell` was retired before it had shown that all its matches were archived.
+    pub fn is_lost(&self, cell: CellId) -> bool {
+        self.is_retired(cell) && !matches!(self.stage(cell), Stage::Empty { .. })
+    }
+
     pub fn retired_cells(&self) -> impl Iterator<Item = CellId> {
         self.records.keys().copied().filter(|&cell| self.is_retired(cell))
     }

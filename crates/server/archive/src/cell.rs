@@ -50,6 +50,11 @@ pub trait Cell: Sync {
         Vec::new()
     }
 
+    /// Those of them that were lost, and so may have had matches that were not archived.
+    fn inherited_losses(&self) -> Vec<CellId> {
+        Vec::new()
+    }
+
     /// [`Archive::answer_probe`](crate::Archive::answer_probe).
     fn probe(&self, host: NodeId, probe: Probe)
     -> impl Future<Output = Result<ProbeAnswer>> + Send;

@@ -9,6 +9,7 @@
 //! replays/<cell>/<group>/cut-off/<match>.<turns>.cut    a replay of the turns that a cut-off kept
 //! replays/<cell>/<group>/cut-off/<match>.<turns>.json   the status that goes with it
 //! feed/<cell>/<stream>/<shelf>/<number>.json   a batch of the feed, or in stream 0 a reader's bookmark
+//! live/<cell>/<group>/<list>.<segment>.piece   part of the group's live copy
 //! index/<cell>/                                the search index
 //! expiry/<section>/<cell>/                     which objects expire on which day
 //! cells/<cell>/mark                            what tells this store from another
@@ -16,6 +17,7 @@
 //! cells/<cell>/hosts/<check-in>                each host's stream and retention, or its removal
 //! cells/<cell>/horizon/{begun,swept}/<time>    how far the cell's replays have expired
 //! cells/<cell>/feed-heads                      where a closed cell's streams end
+//! cells/<cell>/rescued                         says that a lost cell's matches are in the feed
 //! cells/<cell>/tokens/<number>                 left by a host to find out who shares its store
 //! uploads/<cell>-<host>-<number>               names an unfinished upload in parts, so that it can be aborted
 //! witness/<cell>/<founding>/<host>             how far that host's disk has come
@@ -35,6 +37,7 @@ pub const INDEX: &str = "index";
 /// The file of a cell's index that lists the others.
 pub const MANIFEST: &str = "manifest";
 pub const EXPIRY: &str = "expiry";
+pub const LIVE: &str = "live";
 pub const UPLOADS: &str = "uploads";
 pub const CELLS: &str = "cells";
 
@@ -129,6 +132,14 @@ pub fn foundings_path(cell: CellId) -> String {
 
 pub fn heads_path(cell: CellId) -> String {
     format!("{CELLS}/{cell}/feed-heads")
+}
+
+pub fn rescued_path(cell: CellId) -> String {
+    format!("{CELLS}/{cell}/rescued")
+}
+
+pub fn live_path(cell: CellId, group: GroupId) -> String {
+    format!("{LIVE}/{cell}/{group}")
 }
 
 pub fn tokens_path(cell: CellId) -> String {

@@ -12,6 +12,7 @@
 //! - `expiry` deletes old objects, by a time that no single host's clock decides. `lifecycle` makes sure that the
 //!   bucket deletes none by itself.
 //! - `index` finds matches by player, label and date. `set_aside` keeps attachments through an outage.
+//! - `rescue` archives the matches of a lost cell, from the live copies that it has left.
 //!
 //! This crate opens no socket to its peers: the process supplies them as a [`Cell`].
 
@@ -39,6 +40,7 @@ mod outline;
 mod pacer;
 mod page;
 mod probes;
+mod rescue;
 mod runtime;
 mod saved_heads;
 mod saves;
@@ -152,6 +154,7 @@ impl Archive {
             self.keep_reviewing_gaps(cell),
             self.keep_indexing(cell),
             self.keep_probing(cell),
+            self.keep_rescuing(cell),
             self.keep_expiring(cell),
             self.store.keep_aborting_uploads(),
             self.keep_reading_lifecycle_rules(),

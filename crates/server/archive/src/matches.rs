@@ -7,7 +7,7 @@
 
 use crate::attachments::enclose;
 use crate::outline::Outline;
-use crate::{Archive, Attachments, Blob, Lookup, Name, Part, Result, Source, read_json};
+use crate::{Archive, Attachments, Blob, Lookup, Name, Part, Result, Source, checksum, read_json};
 use anyhow::{Context, bail, ensure};
 use ironfield_core_archive::{Ended, status_json};
 use ironfield_protocol::MatchId;
@@ -36,20 +36,42 @@ impl Archive {
         replay: Option<Source>,
         attachments: Attachments,
     ) -> Result<()> {
-        self.store.ensure_is_confirmed()?;
-        let stored = self.look_at([Name::Replay(status.id), Name::Status(status.id)]).await?;
-        ensure!(!stored.is_partly_unreadable(), "what the archive has of the match is damaged");
-        let offered = Ended { status, status_file: None, replay };
-        // A replay that has no status yet is left to the replica that knows the result.
-        let mut best = match (&offered.status.cut_off, &stored.status) {
-            (Some(_), Lookup::Absent) => self.longest(offered).await?,
-            _ => reconcile(stored, Some(offered)).await?,
-        };
+        let mut best = self.best(status, replay).await?;
         if !attachments.is_empty() {
             best.status_file
                 .get_or_insert_with(|| enclose(&attachments, &status_json(&best.status)).into());
         }
         self.ingest(best).await
+    }
+
+    /// Stores a match's replay and status, but no event. It returns the status that the archive then has.
+    pub(crate) async fn add_unannounced(
+        &self,
+        status: MatchStatus,
+        replay: Option<Source>,
+    ) -> Result<MatchStatus> {
+        let Ended { status, status_file, replay } = self.best(status, replay).await?;
+        let [replay_name, status_name] = Name::of_match(&status);
+        if let Some(replay) = replay {
+            self.store.put(replay_name, replay).await?;
+        }
+        if status_file.is_none() {
+            self.store.put(status_name, checksum::with_checksum(&status_json(&status))).await?;
+        }
+        Ok(status)
+    }
+
+    /// What to archive of a match that is offered, given what the store has of it.
+    async fn best(&self, status: MatchStatus, replay: Option<Source>) -> Result<Ended<Source>> {
+        self.store.ensure_is_confirmed()?;
+        let stored = self.look_at([Name::Replay(status.id), Name::Status(status.id)]).await?;
+        ensure!(!stored.is_partly_unreadable(), "what the archive has of the match is damaged");
+        let offered = Ended { status, status_file: None, replay };
+        // A replay that has no status yet is left to the replica that knows the result.
+        match (&offered.status.cut_off, &stored.status) {
+            (Some(_), Lookup::Absent) => self.longest(offered).await,
+            _ => reconcile(stored, Some(offered)).await,
+        }
     }
 
     /// A stored cut-off that is at least as long as the one that is `offered`, or else that one.

@@ -5,6 +5,7 @@ mod feed;
 mod horizon;
 mod ids;
 mod index;
+mod live;
 mod marks;
 mod shared_check;
 mod tokens;
@@ -171,7 +172,7 @@ impl Store {
     }
 
     /// Stores a file that says all that it has to say by its name.
-    async fn put_empty(&self, path: String) -> Result<()> {
+    pub(crate) async fn put_empty(&self, path: String) -> Result<()> {
         self.bucket()?.replace(&path.into(), Bytes::new()).await
     }
 

@@ -2,7 +2,9 @@
 
 use crate::mailbox::{Mailbox, Message};
 use bytes::Bytes;
-use ironfield_core_host::{Done, Evidence, EvidenceTask, InArchive, SnapshotTask, StoredRecord};
+use ironfield_core_host::{
+    CopyStep, Done, Evidence, EvidenceTask, InArchive, PieceName, SnapshotTask, StoredRecord,
+};
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::{FoundingId, GroupId, MatchId};
 use ironfield_server_storage::Source;
@@ -25,6 +27,39 @@ pub enum ArchiveJob {
     Evidence(EvidenceJob),
     Witness(WitnessJob),
     AnnounceSeals(SealsJob),
+    Copy(CopyJob),
+}
+
+/// Work on a group's live copy. Dropping it answers the core, with a failure unless `is_done` has been set.
+pub struct CopyJob {
+    pub group: GroupId,
+    /// The file to store first.
+    pub write: Option<(PieceName, Bytes)>,
+    /// The pieces to delete after that, in order.
+    pub delete: Vec<PieceName>,
+    /// It is set if the pieces are to be listed, and takes their names.
+    pub found: Option<Vec<PieceName>>,
+    pub is_done: bool,
+    mailbox: Mailbox,
+}
+
+impl CopyJob {
+    /// Packs the step's piece, whose blocks have been read.
+    pub(crate) fn new(group: GroupId, step: CopyStep, mailbox: Mailbox) -> CopyJob {
+        let (write, delete, found) = match step {
+            CopyStep::Look => (None, Vec::new(), Some(Vec::new())),
+            CopyStep::Update { write, delete } => (write, delete, None),
+        };
+        let write = write.map(|piece| (piece.name, piece.encode().into()));
+        CopyJob { group, write, delete, found, is_done: false, mailbox }
+    }
+}
+
+impl Drop for CopyJob {
+    fn drop(&mut self) {
+        let done = Done::Copied { group: self.group, ok: self.is_done, found: self.found.take() };
+        self.mailbox.post(Message::Done(done));
+    }
 }
 
 /// The groups that need a `sealed` event in the feed. Dropping it answers the core, with a failure unless `is_stored`

@@ -1,6 +1,6 @@
 //! A [`Handle`] with no threads behind it. The simulation of the API drives the core itself, and answers from here.
 
-use crate::archive::{ArchiveJob, Question, Receipt, SealsJob, WitnessJob};
+use crate::archive::{ArchiveJob, CopyJob, Question, Receipt, SealsJob, WitnessJob};
 use crate::handle::Handle;
 use crate::jobs::Scrubbed;
 use crate::mailbox::{Caller, Mailbox, Message};
@@ -72,7 +72,7 @@ impl Detached {
         );
     }
 
-    /// The archive's form of a job about a match, a seal or this host's record. Any other job is given back.
+    /// The archive's form of a job about a match, a seal, a live copy whose blocks have been read, or this host's record. Any other job is given back.
     pub fn for_archive(
         &self,
         job: Job,
@@ -98,6 +98,7 @@ impl Detached {
             Job::AnnounceSeals(groups) => {
                 ArchiveJob::AnnounceSeals(SealsJob { groups, is_stored: false, mailbox })
             }
+            Job::Copy(group, step) => ArchiveJob::Copy(CopyJob::new(group, *step, mailbox)),
             other => return Err(Box::new(other)),
         }))
     }

@@ -26,7 +26,7 @@ mod stats;
 mod tuning;
 mod workers;
 
-pub use archive::{ArchiveJob, EvidenceJob, Question, Receipt};
+pub use archive::{ArchiveJob, CopyJob, EvidenceJob, Question, Receipt};
 pub use detached::Detached;
 pub use handle::Handle;
 pub use tuning::Tuning;

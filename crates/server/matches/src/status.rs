@@ -48,6 +48,14 @@ impl Rpc for End {
 
 pub(crate) async fn status_after(node: &Matches, id: MatchId, call: Call) -> Result<MatchStatus> {
     let archive = &node.host()?.archive;
+    let (view, own) = (node.membership.view(), node.info.cell);
+    if view.is_lost(id.cell()) {
+        return status_in_a_lost_cell(node, id).await;
+    } else if id.cell() != own && !view.is_retired(id.cell()) {
+        return Err(Error::unavailable(format_args!(
+            "cell {own} has yet to hear that it is an heir"
+        )));
+    }
     let lookup = async {
         let otherwise = match AtLeader(call).handle(node).await {
             Ok(Ok(reply)) => return unless_outranked(node, status_in(reply)?).await,
@@ -64,6 +72,31 @@ pub(crate) async fn status_after(node: &Matches, id: MatchId, call: Call) -> Res
         archived_status(node, id, otherwise).await
     };
     without_a_stale_denial(lookup, || archive.has_checked_founding()).await
+}
+
+/// Nothing can show that a lost cell never had a match, so none of its ids gets a 404.
+async fn status_in_a_lost_cell(node: &Matches, id: MatchId) -> Result<MatchStatus> {
+    let (archive, cell) = (&node.host()?.archive, id.cell());
+    let look =
+        async || match archived_status(node, id, Error::not_found("it is not archived")).await {
+            Err(error) if error.code() == ProblemCode::NotFound => Ok(None),
+            found => found.map(Some),
+        };
+    if let Some(status) = look().await? {
+        return Ok(status);
+    }
+    if archive.awaits_rescue(id).await.map_err(failed)? {
+        return Err(Error::unavailable(format_args!(
+            "cell {cell} was lost, and its matches are on their way to the archive"
+        )));
+    }
+    // The rescue may have ended between those two requests.
+    look().await?.ok_or_else(|| {
+        Error::conflict(format_args!(
+            "cell {cell} was lost, and the store has nothing of this match: it was too young to have been copied, \
+             or it has expired, or it never existed"
+        ))
+    })
 }
 
 pub async fn archived_status(node: &Matches, id: MatchId, otherwise: Error) -> Result<MatchStatus> {

@@ -7,7 +7,7 @@ use crate::group::state::{Hosted, State};
 use crate::interface::Job;
 use crate::storage::segments::Loss;
 use ironfield_protocol::api::{MatchStatus, Phase};
-use ironfield_protocol::{CutOff, NodeId, frame};
+use ironfield_protocol::{NodeId, frame};
 use std::time::Duration;
 
 impl Hosted {
@@ -46,7 +46,7 @@ impl Hosted {
             status.result.iter_mut().for_each(|result| result.agreement = None);
         }
         if let Some(cut_off) = self.cut_off.clone() {
-            cut(&mut status, cut_off);
+            status.cut(cut_off);
         }
         status
     }
@@ -59,23 +59,6 @@ impl Turns<'_> {
         self.in_memory_from(0).for_each(|turn| frame::put_bytes(&mut tail, turn));
         Box::new(Recording { status, segments, tail: tail.into() })
     }
-}
-
-/// Makes a status that of a match which was cut off, and takes out what only the later turns said.
-fn cut(status: &mut MatchStatus, cut_off: CutOff) {
-    let (room, turns) = (&mut status.room, cut_off.turns);
-    (room.turns, room.paused_by, room.end_reason) = (turns, None, None);
-    room.final_hashes.clear();
-    room.snapshots.retain(|&turn| turn < turns);
-    room.divergences.retain(|divergence| divergence.turn < turns);
-    if let Some(result) = &mut status.result {
-        (result.agreement, result.ended_unix_s) = (None, None);
-        for seat in result.seats.iter_mut().filter(|it| it.turns_at_outcome > Some(turns)) {
-            (seat.finished, seat.outcome, seat.turns_at_outcome) = (false, None, None);
-        }
-    }
-    status.archived_snapshots.retain(|it| it.claim.turn < turns);
-    (status.held, status.suspended, status.cut_off) = (false, false, Some(cut_off));
 }
 
 impl Context {

@@ -109,6 +109,10 @@ impl History {
         self.compacted.iter().map(|compacted| compacted.0)
     }
 
+    pub fn has_block_in(&self, number: SegmentNumber) -> bool {
+        self.compacted.binary_search_by_key(&number, |compacted| compacted.0).is_ok()
+    }
+
     /// Those whose block is only on disk.
     pub fn cold_segments(&self) -> impl Iterator<Item = SegmentNumber> + '_ {
         self.segments().take(self.cold_blocks())

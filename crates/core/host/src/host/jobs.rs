@@ -36,6 +36,9 @@ impl Host {
                 self.replicas.wake(id.group);
             }
             Done::SealsAnnounced { groups, ok } => self.on_seals_announced(groups, ok),
+            Done::Copied { group, ok, found } => {
+                cx.uploader.copies.finish(cx.now, group, ok, found)
+            }
             Done::Witnessed(stored) => {
                 if stored.is_some() {
                     cx.uploader.standing.on_record(cx.now);

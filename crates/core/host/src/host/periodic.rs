@@ -64,6 +64,7 @@ impl Host {
         self.tend_timelines();
         self.shed_uploads();
         self.run_uploader();
+        self.copy_next_group();
         self.cx.failure_detector.follow(&self.cx.cell, now);
         self.found_key_group_if_unanimous();
         self.offer_sealed_keys();
@@ -79,6 +80,7 @@ impl Host {
             self.share_tombstones();
             self.review_uploader();
             self.balance_load();
+            self.review_copies();
             self.tidy_disk();
         }
     }
@@ -111,6 +113,7 @@ impl Host {
             unarchived_snapshot_bytes: cx.uploader.saves.bytes() as u64,
             oldest_result_wait_seconds: cx.uploader.waits.of_results.as_secs(),
             oldest_upload_wait_seconds: cx.uploader.waits.of_all.as_secs(),
+            oldest_live_copy_wait_seconds: cx.uploader.copies.longest_wait(cx.now).as_secs(),
             ..cx.stats
         };
         let (mut load, mut turns_per_s, mut groups_leaderless, mut uploading) = (0, 0, 0, 0u32);

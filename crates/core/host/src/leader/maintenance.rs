@@ -48,6 +48,12 @@ impl super::Leader {
         matches!(self.maintenance.moving, Some(Move::Replica { to, .. }) if to == host)
     }
 
+    /// Whether the archive is known to have this room's match.
+    pub fn has_archived(&self, slot: Slot) -> bool {
+        let led = self.rooms.get(slot.0 as usize).and_then(Option::as_ref);
+        led.is_some_and(|it| matches!(it.retirement, Retirement::Archived { .. }))
+    }
+
     pub fn is_disbanding(&self) -> bool {
         self.maintenance.disbanding
     }

@@ -39,6 +39,10 @@ impl Backoff {
         self.failing_since
     }
 
+    pub fn is_backing_off(&self) -> bool {
+        self.next_trial.is_some()
+    }
+
     pub fn wants_a_trial(&self, now: Time) -> bool {
         self.next_trial.is_some_and(|at| now >= at)
     }

@@ -165,6 +165,11 @@ impl Saves {
         self.used.iter().sum()
     }
 
+    /// Whether a slot and this many bytes of the budget are unused.
+    pub(super) fn can_spare(&self, bytes: usize) -> bool {
+        self.writes.len() < WRITES_MAX && self.bytes() + bytes <= BUDGETS.iter().sum()
+    }
+
     /// Since when the oldest snapshot has been wanted, of those whose bytes are here.
     pub(super) fn oldest(&self) -> Option<Time> {
         self.pinned.values().chain(self.writes.values()).map(|it| it.since).min()

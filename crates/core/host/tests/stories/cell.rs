@@ -2,6 +2,7 @@
 //! breaks one thing in it.
 
 use ironfield_core_host::*;
+use ironfield_core_host::{CopyStep, Piece, PieceName};
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::turn::{Event, Turn};
@@ -131,6 +132,13 @@ pub struct Cell {
     pub seals: Vec<u32>,
     /// The group of each `sealed` event in the feed.
     pub seal_events: Vec<ironfield_protocol::GroupId>,
+    /// Each group's live copy.
+    pub pieces: BTreeMap<ironfield_protocol::GroupId, BTreeMap<PieceName, Piece>>,
+    /// The requests about those, and the segment of each piece that was stored with one.
+    pub copy_requests: usize,
+    pub segments_copied: Vec<(u64, u64)>,
+    /// While this is set, those requests get no answer.
+    pub swallows_copies: bool,
     /// Changes the settings of every host that starts from now on.
     pub configure: Option<fn(&mut Config)>,
     /// Makes the workers of every host that starts from now on.
@@ -738,6 +746,27 @@ impl Cell {
                 }
                 let bytes = to_store.unwrap_or(record.into());
                 Done::Witnessed(is_reached.then_some(StoredRecord { mark: self.store_mark, bytes }))
+            }
+            Job::Copy(group, mut step) => {
+                let read = |room, number| {
+                    let blocks = segments.get(&SegmentId { group, number })?;
+                    Some(blocks.iter().find(|it| it.room == room)?.turns.clone())
+                };
+                let ok = step.read_blocks(read).is_ok() && !self.archive_is_down;
+                let (stored, mut found) = (self.pieces.entry(group).or_default(), None);
+                self.copy_requests += 1;
+                match *step {
+                    _ if self.swallows_copies => return,
+                    _ if !ok => {}
+                    CopyStep::Look => found = Some(stored.keys().copied().collect()),
+                    CopyStep::Update { write, delete } => {
+                        self.copy_requests += delete.len() + usize::from(write.is_some()) - 1;
+                        self.segments_copied.extend(write.as_ref().and_then(|it| it.name.segment));
+                        stored.extend(write.map(|it| (it.name, it)));
+                        stored.retain(|name, _| !delete.contains(name));
+                    }
+                }
+                Done::Copied { group, ok, found }
             }
             Job::AnnounceSeals(groups) => {
                 let ok = !self.archive_is_down && !self.far_from_the_bucket.contains(&host);

@@ -20,6 +20,7 @@ mod identity;
 mod lagging;
 mod late_reports;
 mod lingering;
+mod live_copies;
 mod loading;
 mod lost_segments;
 mod many_keys;

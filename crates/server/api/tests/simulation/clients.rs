@@ -13,16 +13,16 @@ use tokio::time::sleep;
 
 /// What has been said of one match.
 #[derive(Clone, Copy, Default)]
-struct Told {
-    turns: u32,
-    has_ended: bool,
-    is_archived: bool,
+pub struct Told {
+    pub turns: u32,
+    pub has_ended: bool,
+    pub is_archived: bool,
     is_seat_removed: bool,
 }
 
 #[derive(Default)]
 pub struct History {
-    matches: BTreeMap<MatchId, Told>,
+    pub matches: BTreeMap<MatchId, Told>,
     keys: BTreeMap<u32, MatchId>,
     has_decommissioned: bool,
     /// The groups of which two replicas were on machines that have been destroyed. Only they may lose anything.
@@ -34,7 +34,7 @@ pub struct History {
 
 pub struct Answer {
     pub status: u16,
-    body: bytes::Bytes,
+    pub body: bytes::Bytes,
 }
 
 impl Answer {

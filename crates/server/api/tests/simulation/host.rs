@@ -64,11 +64,11 @@ impl Host {
         let (id, cluster, data) =
             (run.node, ClusterId::default(), disk.files.insert(files).path().to_owned());
 
-        let me = NodeInfo { machine: format!("machine-{id}"), ..seed(id) };
+        let me = NodeInfo { machine: format!("machine-{id}"), ..seed(world.number, id) };
         let membership = Membership::of_process(me, cluster, disk.founding, format_max, false);
         membership.restore(&data);
         for peer in cell.addresses.iter().copied().filter(|&it| it != id) {
-            membership.update(|view| view.add_seed(seed(peer)));
+            membership.update(|view| view.add_seed(seed(world.number, peer)));
         }
 
         let config = ironfield_core_host::Config {
@@ -79,7 +79,7 @@ impl Host {
             compact_every: ms(3000),
             linger: LINGER,
             replace_after: REPLACE_AFTER,
-            ..ironfield_core_host::Config::new(id, CellId(0), fastrand::u64(..))
+            ..ironfield_core_host::Config::new(id, world.number, fastrand::u64(..))
         };
         let rooms_max = config.rooms_max;
         let core = ironfield_core_host::Host::new(config, disk.restore(), now);
@@ -87,7 +87,7 @@ impl Host {
         let location = Location {
             archive: "ironfield://memory",
             keys: None,
-            cell: CellId(0),
+            cell: world.number,
             host: id,
             scratch: data.clone(),
         };
@@ -159,7 +159,9 @@ impl Host {
             self.core.handle(now, Input::Removed(view.removed().collect()));
             self.core.handle(
                 now,
-                Input::Roster(view.hosts_to_dial(CellId(0)).into_iter().map(member).collect()),
+                Input::Roster(
+                    view.hosts_to_dial(self.membership.me().cell).into_iter().map(member).collect(),
+                ),
             );
         }
         while let Some(input) = self.api.next_input(|it| self.disk.replay(it)) {
@@ -177,7 +179,7 @@ impl Host {
         }
         let mut sent = Vec::new();
         for effect in Vec::from_iter(std::iter::from_fn(|| self.core.poll())) {
-            match effect {
+            match self.disk.with_blocks(effect) {
                 Effect::ToPeer { to, frames, .. } => sent.push((to, frames)),
                 Effect::Log { batch, bytes, marker, .. } => {
                     self.disk.batches.push((batch, bytes));
@@ -210,11 +212,12 @@ impl Host {
 }
 
 /// A host as a `--peer` flag describes it.
-fn seed(id: NodeId) -> NodeInfo {
+fn seed(cell: CellId, id: NodeId) -> NodeInfo {
     let edge =
         EdgeAddress { node: id, udp: Some(format!("node-{id}:7002")), ..EdgeAddress::default() };
     NodeInfo {
         id,
+        cell,
         peer_address: Some(format!("node-{id}:7001")),
         api: Some(url_of(id)),
         edge,
@@ -262,6 +265,18 @@ impl Disk {
             .take(status.room.turns as usize)
             .for_each(|turn| replay.push(turn.unwrap()).unwrap());
         Some(Blob::Memory(replay.write(Codec::Zstd).into()))
+    }
+
+    /// Reads the turns of a piece of a live copy.
+    fn with_blocks(&self, mut effect: Effect) -> Effect {
+        if let Effect::Job(Job::Copy(group, step)) = &mut effect {
+            let read = |room, number| {
+                let blocks = self.segments.get(&SegmentId { group: *group, number })?;
+                Some(blocks.iter().find(|it| it.room == room)?.turns.clone())
+            };
+            step.read_blocks(read).unwrap();
+        }
+        effect
     }
 
     fn work(&mut self, job: Job, exported: &mut Vec<Vec<Block>>) -> Option<Done> {

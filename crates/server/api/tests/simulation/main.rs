@@ -2,12 +2,13 @@
 //!
 //! The store is in memory, and the network delays, drops and repeats calls. A seed picks the faults, and what
 //! a backend and an operator ask meanwhile. `clients` checks every answer against what they were told before.
-//! No player connects, and there is one cell, with no etcd.
+//! No player connects, and there is no etcd. Only `lost_cell` has a second cell.
 //!
 //! `IRONFIELD_SEEDS=100..200` plays other seeds. With a single one, the servers' log is printed too.
 
 mod clients;
 mod host;
+mod lost_cell;
 mod machines;
 mod network;
 mod store;
@@ -67,6 +68,14 @@ fn no_seed_gets_a_wrong_answer_or_an_unsafe_removal() {
             "health passed",
         ],
     );
+}
+
+#[test]
+fn a_lost_cells_matches_reach_the_feed_once_whatever_befalls_its_heir() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        simulate(seed, lost_cell::play(seed % 2 == 0, seed % 4 >= 2));
+    }
 }
 
 #[test]

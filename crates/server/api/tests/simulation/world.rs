@@ -93,12 +93,13 @@ impl Cell {
                 .get(&from)
                 .filter(|it| self.reaches(it.run, to))
                 .map(|it| &it.membership);
-            let dialler = dialler
-                .filter(|it| it.view().hosts_to_dial(CellId(0)).iter().any(|host| host.id == to));
+            let dialler = dialler.filter(|it| {
+                it.view().hosts_to_dial(it.me().cell).iter().any(|host| host.id == to)
+            });
             match (dialler, self.links.contains(&(from, to))) {
                 (Some(dialler), false) => {
                     let (other, view) = (&self.hosts[&to].membership, dialler.view());
-                    let meant = view.identity_of(CellId(0), Some(to));
+                    let meant = view.identity_of(dialler.me().cell, Some(to));
                     let admitted = other
                         .admit_caller(view.me(), meant)
                         .inspect_err(|why| dialler.on_rejected(why));
@@ -146,6 +147,7 @@ impl Cell {
 #[derive(Clone)]
 pub struct World {
     cell: Arc<Mutex<Cell>>,
+    pub number: CellId,
     pub keys: Keys,
     /// Where the hosts run passes and searches.
     pub background: Handle,
@@ -191,6 +193,33 @@ impl World {
         let mut cell = self.lock();
         (cell.cut_off, cell.changes) = (hosts, cell.changes + 1);
         cell.tend_links(self.now());
+    }
+
+    /// Ends every fault.
+    pub fn calm(&self) {
+        self.cut_off([].into());
+        HOSTS.into_iter().for_each(|host| self.start(host));
+        self.lock().is_store_down = false;
+        self.lock().is_stormy = false;
+    }
+
+    /// Starts another cell, which shares the store and never meets this one.
+    pub async fn neighbour(&self, number: CellId) -> World {
+        let (objects, remove_after) =
+            (self.lock().objects.clone(), ironfield_server_api::REMOVE_AFTER);
+        let cell = Cell { objects, remove_after, ..Cell::default() };
+        World { cell: Arc::new(Mutex::new(cell)), number, ..self.clone() }.started().await
+    }
+
+    async fn started(self) -> World {
+        self.lock().addresses = HOSTS.into();
+        for host in HOSTS {
+            self.lock().stopped.insert(host, Disk::default());
+            self.start(host);
+        }
+        tokio::spawn(self.clone().run_cores());
+        clients::await_health(&self).await;
+        self
     }
 
     async fn run_cores(self) {
@@ -269,17 +298,11 @@ pub async fn start_cell(background: Handle) -> (World, TempDir) {
 
 /// The same, with the settings in `cell`.
 pub async fn start(background: Handle, cell: Cell) -> (World, TempDir) {
-    let cell = Arc::new(Mutex::new(Cell { addresses: HOSTS.into(), ..cell }));
+    let cell = Arc::new(Mutex::new(cell));
     let folder = tempfile::tempdir().unwrap();
     let keys = Keys::generate(folder.path(), &[]).unwrap();
-    let world = World { cell, keys, background, began: Instant::now() };
-    for host in HOSTS {
-        world.lock().stopped.insert(host, Disk::default());
-        world.start(host);
-    }
-    tokio::spawn(world.clone().run_cores());
-    clients::await_health(&world).await;
-    (world, folder)
+    let (number, began) = (CellId(0), Instant::now());
+    (World { cell, number, keys, background, began }.started().await, folder)
 }
 
 /// Plays one seed: a calm start, a storm, and then a calm in which the cell must become whole again.

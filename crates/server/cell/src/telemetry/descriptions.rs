@@ -219,6 +219,7 @@ const COUNTERS: &[Description] = &[
         "ironfield_archive_requests_total",
         "Requests to the store, by `kind`: `read`, `write`, `list` or `delete`",
     ),
+    ("ironfield_live_copy_bytes_total", "Bytes of live matches that were copied to the store"),
     (
         "ironfield_archive_requests_resent_total",
         "Requests to the store that were sent again, because only later ones were answered",
@@ -327,6 +328,10 @@ const GAUGES: &[Description] = &[
     (
         "ironfield_oldest_result_wait_seconds",
         "How long the oldest ended match has waited for the archive",
+    ),
+    (
+        "ironfield_oldest_live_copy_wait_seconds",
+        "How long the store's live copy of some group that this host leads has been overdue",
     ),
     (
         "ironfield_oldest_upload_wait_seconds",

@@ -26,6 +26,7 @@ impl Metrics {
         descriptions::register();
         metrics::counter!("ironfield_archive_failures_total").absolute(0);
         metrics::counter!("ironfield_archive_requests_resent_total").absolute(0);
+        metrics::counter!("ironfield_live_copy_bytes_total").absolute(0);
         metrics::counter!("ironfield_witness_failures_total").absolute(0);
         metrics::counter!("ironfield_archive_expiry_failures_total").absolute(0);
         metrics::counter!("ironfield_archive_objects_damaged_total").absolute(0);

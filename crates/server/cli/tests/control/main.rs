@@ -35,6 +35,7 @@ mod lab;
 mod large_replays;
 mod late_commands;
 mod ledger;
+mod lost_cells;
 mod matchmaker;
 mod moves;
 mod openapi;

@@ -16,19 +16,19 @@ use ironfield_server_net::keys::Scope;
 use serde_json::{Value, json};
 use std::thread::JoinHandle;
 
-struct Game {
-    id: MatchId,
+pub struct Game {
+    pub id: MatchId,
     players: Vec<JoinHandle<Sitting>>,
 }
 
 impl Game {
-    fn join(created: &Created) -> Game {
+    pub fn join(created: &Created) -> Game {
         let players = created.passes.iter().map(|pass| sit(pass, Options::default(), true));
         Game { id: created.status.id, players: players.map(std::thread::spawn).collect() }
     }
 
     /// A duel that has agreed on two snapshots.
-    fn begin(api: &Api, cell: Option<u16>) -> Game {
+    pub fn begin(api: &Api, cell: Option<u16>) -> Game {
         let setup = ironfield_demo_game::setup(1_500_000);
         let spec = json!({ "turn_hz": 50, "snapshot_every_turns": 100, "setup": setup });
         let body =
@@ -40,7 +40,7 @@ impl Game {
 
     /// Plays for a while and ends the match. Its players must have begun from `snapshot`, and have come to the state
     /// that its replay gives from the seed.
-    fn play_out(self, api: &Api, snapshot: Option<TurnNumber>) -> Replay {
+    pub fn play_out(self, api: &Api, snapshot: Option<TurnNumber>) -> Replay {
         let began = api.status_once(self.id, |it| it.room.phase == Phase::Playing).room.turns;
         api.status_once(self.id, |it| it.room.turns > began + 20);
         post(api, self.id, "end", None, json!({})).bytes();

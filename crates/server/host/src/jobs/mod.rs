@@ -14,7 +14,8 @@ mod writer;
 pub use scrub::Scrubbed;
 
 use crate::archive::{
-    ArchiveJob, Archiver, EvidenceJob, Question, Receipt, SealsJob, SnapshotJob, WitnessJob,
+    ArchiveJob, Archiver, CopyJob, EvidenceJob, Question, Receipt, SealsJob, SnapshotJob,
+    WitnessJob,
 };
 use crate::mailbox::{Caller, Download, Mailbox, Message};
 use crate::tuning::Tuning;
@@ -23,10 +24,10 @@ use bytes::Bytes;
 use crossbeam_channel::Sender;
 use fair_queue::FairQueue;
 use ironfield_core_host::{
-    Done, InArchive, Job, Recording, Refusal, SegmentId, SegmentNumber, SnapshotTask,
+    CopyStep, Done, InArchive, Job, Recording, Refusal, SegmentId, SegmentNumber, SnapshotTask,
 };
-use ironfield_protocol::MatchId;
 use ironfield_protocol::upstream::Urgency;
+use ironfield_protocol::{GroupId, MatchId};
 use ironfield_server_storage::segment::{self, Segments};
 use reader::Reader;
 use std::io;
@@ -64,6 +65,8 @@ const WITNESS: Class = class("witness", 5, None);
 const DOWNLOADS: Class = class("downloads", 12, Some(32));
 /// Reading segments for peers takes at most a quarter of a gigabit link.
 const REPAIR: Class = class("repair", 10, Some(32));
+/// Live copies have a class of their own, so that packing them never delays a result.
+const COPIES: Class = class("live-copies", 15, Some(32));
 const SCRUB: Class = class("scrub", 19, Some(16));
 
 type Task = Box<dyn FnOnce(&mut Reader) + Send>;
@@ -80,6 +83,7 @@ pub struct Jobs {
     witness: Sender<Task>,
     downloads: Sender<Task>,
     repair: Sender<Task>,
+    copies: Sender<Task>,
     writer: Sender<Change>,
     _scrub: Sender<()>,
     pub scrubbed: Scrubbed,
@@ -124,6 +128,7 @@ impl Jobs {
             witness: reader(WITNESS)?,
             downloads: reader(DOWNLOADS)?,
             repair: reader(REPAIR)?,
+            copies: reader(COPIES)?,
             writer,
             _scrub: scrub::spawn(SCRUB, segments.clone(), mailbox.clone(), scrubbed.clone())?,
             scrubbed,
@@ -173,6 +178,7 @@ impl Jobs {
                 })
             }
             Job::Archive(recording) => self.archive(*recording),
+            Job::Copy(group, step) => self.copy(group, *step),
             Job::ArchiveSnapshot { task, packed } => self.snapshot(task, Some(packed)),
             Job::ReadSnapshot(task) => self.snapshot(task, None),
             Job::ArchiveEvidence { task, evidence, packed } => {
@@ -249,6 +255,28 @@ impl Jobs {
                 archiver(ArchiveJob::Store { status, replay: None, receipt });
             } else if let replay @ Some(_) = reader.replay_to_archive(recording, queue) {
                 archiver(ArchiveJob::Store { status, replay, receipt });
+            }
+        });
+    }
+
+    fn copy(&self, group: GroupId, mut step: CopyStep) {
+        let archiver = self.archiver.clone();
+        run(&self.copies, move |reader| {
+            let read = |room, number| {
+                Some(reader.block(room, number).ok()?.map(|it| it.turns).unwrap_or_default())
+            };
+            match step.read_blocks(read) {
+                Ok(()) => {
+                    archiver(ArchiveJob::Copy(CopyJob::new(group, step, reader.mailbox.clone())))
+                }
+                Err(segment) => {
+                    reader.mailbox.post(Message::Damaged(segment));
+                    reader.mailbox.post(Message::Done(Done::Copied {
+                        group,
+                        ok: false,
+                        found: None,
+                    }));
+                }
             }
         });
     }

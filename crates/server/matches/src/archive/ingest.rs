@@ -6,7 +6,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use ironfield_core_host::{Call, InArchive, Listing, Reply, SnapshotTask, StoredRecord};
 use ironfield_server_archive::{Name, SnapshotFile, cause_of};
-use ironfield_server_host::ArchiveJob;
+use ironfield_server_host::{ArchiveJob, CopyJob};
 use ironfield_server_rpc::Result;
 use ironfield_server_rpc::leader::unexpected;
 use ironfield_server_rpc::peers::{Host, spawn};
@@ -94,6 +94,12 @@ impl Matches {
                     Err(error) => tracing::warn!(%error, "cannot put a sealed group in the feed"),
                 }
             }
+            ArchiveJob::Copy(mut job) => match self.copy(&mut job).await {
+                Ok(()) => job.is_done = true,
+                Err(error) => {
+                    tracing::warn!(group = %job.group, error = cause_of(&error), "cannot update a group's live copy")
+                }
+            },
             ArchiveJob::Ask(mut question) => {
                 let id = question.room;
                 match archive.complete_match(id).await {
@@ -105,6 +111,17 @@ impl Matches {
                 }
             }
         }
+    }
+
+    async fn copy(&self, job: &mut CopyJob) -> anyhow::Result<()> {
+        let (store, cell) = (self.host()?.archive.store(), self.info.cell);
+        if let Some(found) = &mut job.found {
+            *found = store.pieces(cell, job.group).await?;
+        }
+        if let Some((name, file)) = job.write.take() {
+            store.put_piece(job.group, name, file).await?;
+        }
+        store.delete_pieces(cell, job.group, &job.delete).await
     }
 
     pub(crate) async fn keep_noting_store_mark(&self) {

@@ -69,6 +69,11 @@ impl Cell for Matches {
         self.membership.view().inherited_cells()
     }
 
+    fn inherited_losses(&self) -> Vec<CellId> {
+        let view = self.membership.view();
+        view.inherited_cells().into_iter().filter(|&it| view.is_lost(it)).collect()
+    }
+
     async fn probe(
         &self,
         host: NodeId,

@@ -93,6 +93,15 @@ pub struct MatchModel {
 }
 
 impl MatchModel {
+    /// Whether this is the match's turn of its number. If no client has had that yet, two disks must.
+    pub fn is_saved(&self, turn: Turn, disks: &Disks) -> bool {
+        let since = self.turns.last().map_or(Time::ZERO, |saved| saved.closed);
+        match self.turns.get(turn.number() as usize) {
+            Some(saved) => saved.bytes == turn.bytes(),
+            None => disks.saved_since(turn.bytes(), since).is_some(),
+        }
+    }
+
     pub fn new(spec: &MatchSpec, recorded: &[Vec<u8>]) -> MatchModel {
         let mut model = MatchModel {
             id: None,
