@@ -234,6 +234,11 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} has waited over five minutes to archive a result, a save or evidence" }
 
+      - alert: IronfieldLiveCopiesBehind
+        expr: ironfield_oldest_live_copy_wait_seconds > 300
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is over five minutes behind in copying live matches to the store" }
+
       - alert: IronfieldExpiryFailing
         expr: increase(ironfield_archive_expiry_failures_total[1d]) > 1.5
         labels: { severity: ticket }

@@ -70,6 +70,7 @@ before the first release.
 | [write-once](write-once.md) | Archived objects are never replaced, an accepted loss revives no match, and unreadable is not absent. |
 | [cut-offs](cut-offs.md) | A cut-off is stored beside a result, and ranked when it is read. |
 | [store](store.md) | A cluster with no bucket runs a small S3 server of ours, and old folders are imported offline. |
+| [lost-cell](lost-cell.md) | Each group copies its segments to the store, and a lost cell's heir turns them into cut-offs. |
 | [one-store](one-store.md) | A cell has one store, and only the store can say that something is absent. |
 | [archive-repair](archive-repair.md) | Archive folders compared their contents and repaired each other, until one store replaced them. |
 | [feed-heads](feed-heads.md) | Hosts tell each other how far the feed has got, so its readers need not list a bucket. |

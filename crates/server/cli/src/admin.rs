@@ -126,8 +126,8 @@ enum Command {
     /// asked serves its replays and results from then on. Its number cannot be used again
     RetireCell {
         number: CellId,
-        /// Retire it although it was not closed, or its archive is not shared: what it has not put
-        /// in a shared archive is lost
+        /// Retire it although it was not closed, or its archive is not shared. Its live matches are
+        /// cut off at the turns that it has copied to a shared archive, and the rest is lost
         #[arg(long)]
         accept_loss: bool,
     },

@@ -6,7 +6,7 @@ const SEEDS: u64 = 300;
 const STALL_SEEDS: u64 = 100;
 
 /// If the seeds stopped reaching one of these, the checks that go with it would pass for nothing.
-const MUST_REACH: [&str; 27] = [
+const MUST_REACH: [&str; 30] = [
     "calls for an operator",
     "creates retried after success",
     "datagrams lost",
@@ -27,8 +27,11 @@ const MUST_REACH: [&str; 27] = [
     "ms late at most, in a drain",
     "ms late at most, in a failover",
     "ms to join at most",
+    "pieces deleted",
     "replays checked",
     "replicas replaced",
+    "rescues short",
+    "rescues whole",
     "segments repaired",
     "snapshots served",
     "snapshots that colluders vouched for",

@@ -177,8 +177,10 @@ pub async fn play(is_calm_first: bool, plays_on: bool) {
         let fork = insist(&heir, &format!("POST /v1/matches/{line}/fork"), None, body).await;
         let fork = fork.json::<Created>().unwrap().status;
         assert_eq!((fork.id.cell(), fork.spec.build.as_deref()), (CellId(1), Some("v7")));
-        let seats = |it: &MatchStatus| it.result.clone().unwrap().seats;
-        assert_eq!(seats(&fork)[2].occupants, seats(&cut_off[&line])[2].occupants);
+        for status in [&fork, &cut_off[&line]] {
+            let occupants = &status.result.as_ref().unwrap().seats[2].occupants;
+            assert!(occupants.iter().map(|it| it.player.as_deref()).eq([Some("cat")]));
+        }
         post(&heir, fork.id, "end", json!({})).await;
         let kept = replay(&heir, line).await;
         assert!(replay(&heir, fork.id).await.framed().starts_with(kept.framed()));
