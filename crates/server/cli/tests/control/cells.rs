@@ -154,10 +154,11 @@ fn a_retry_gets_the_same_match_after_a_cell_is_added_and_after_it_is_retired() {
     lab.await_error(24, "cell 2 has been retired");
     assert!(create(&lab, 11, 60..70).iter().all(|id| id.cell() == CellId(1)));
 
-    // Only a recorded retirement denies a match. A cell that is not listed may yet exist.
+    // Only a recorded retirement gives a final answer, which here says that the cell was lost.
+    // A cell that is not listed may yet exist.
     let in_cell =
         |cell| format!("GET /v1/matches/{}", MatchId::new(CellId(cell), first[0].group(), 1));
-    assert_eq!([2, 3].map(|cell| lab.api(11).call(&in_cell(cell)).status), [404, 503]);
+    assert_eq!([2, 3].map(|cell| lab.api(11).call(&in_cell(cell)).status), [409, 503]);
 }
 
 #[test]

@@ -102,6 +102,8 @@ fn a_cell_is_retired_only_once_it_has_archived_every_match_and_its_heir_serves_t
     lab.api(12).call(&format!("GET /v1/matches/{id}/replay")).bytes();
     let found = ["cell=2", "over=true", "limit=5"].map(|query| labels(&api, query).len());
     assert_eq!(found, [2, 2, 14]);
+    let unknown = MatchId::new(CellId(2), id.group(), 1);
+    assert_eq!(lab.api(12).call(&format!("GET /v1/matches/{unknown}")).status, 404);
     // An order about one of its matches is answered as for any that has ended.
     let order = |(verb, body)| lab.api(12).post(&format!("/v1/matches/{id}/{verb}"), body).status;
     let orders = [("end", json!({})), ("pause", json!({})), ("passes", json!({ "seat": 0 }))];
