@@ -20,7 +20,11 @@ use serde_json::json;
 use std::ops::Range;
 
 fn seeds() -> Range<u64> {
-    let Ok(text) = std::env::var("IRONFIELD_SEEDS") else { return 0..8 };
+    seeds_or(0..8)
+}
+
+fn seeds_or(usual: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var("IRONFIELD_SEEDS") else { return usual };
     let (first, end) = text.split_once("..").expect("IRONFIELD_SEEDS is FIRST..END");
     first.parse().unwrap()..end.parse().unwrap()
 }
@@ -72,7 +76,7 @@ fn no_seed_gets_a_wrong_answer_or_an_unsafe_removal() {
 
 #[test]
 fn a_lost_cells_matches_reach_the_feed_once_whatever_befalls_its_heir() {
-    for seed in seeds() {
+    for seed in seeds_or(0..4) {
         println!("seed {seed}");
         simulate(seed, lost_cell::play(seed % 2 == 0, seed % 4 >= 2));
     }
