@@ -2,8 +2,9 @@
 //! and its batch of the results feed.
 
 use crate::feed::{Begun, FeedWriter};
-use crate::heads::hearers;
-use crate::{Head, Keeper, Name, with_failure_domains};
+use crate::heads::{Head, hearers};
+use crate::keeper::{Keeper, with_failure_domains};
+use crate::name::Name;
 use bytes::Bytes;
 use ironfield_protocol::api::{FeedEvent, MatchStatus};
 use ironfield_protocol::{CellId, GroupId, MatchId, NodeId};

@@ -3,7 +3,9 @@
 //! Each run of each host writes its own stream of numbered batches, one batch at a time. So no
 //! clock orders the feed, and no host has to agree with another.
 
-use crate::{Head, Name, RequestId};
+use crate::archiver::RequestId;
+use crate::heads::Head;
+use crate::name::Name;
 use ironfield_protocol::api::{FeedEvent, MatchStatus};
 use ironfield_protocol::{MatchId, TurnNumber};
 use serde::{Deserialize, Serialize};

@@ -3,7 +3,8 @@
 //! No object names a stream's last batch. So a match is released only once a host outside its writer's zone or machine
 //! has heard of its batch, and would miss it if the store lost it.
 
-use crate::{Keeper, PAGE_EVENTS, Positions};
+use crate::keeper::Keeper;
+use crate::page::{PAGE_EVENTS, Positions};
 use ironfield_protocol::{CellId, Digest, NodeId, frame};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,6 +1,6 @@
 //! The kinds of object that the archive holds.
 
-use crate::Attachment;
+use crate::attachment::Attachment;
 use ironfield_protocol::api::{MatchStatus, Relative};
 use ironfield_protocol::{CellId, MatchId, TurnNumber};
 use serde::{Deserialize, Serialize};

@@ -2,7 +2,8 @@
 //!
 //! Each batch names and dates the one before it, which reveals any that a listing has missed.
 
-use crate::{Batch, Stream, Unread};
+use crate::feed::Batch;
+use crate::heads::{Stream, Unread};
 use ironfield_protocol::api::FeedEvent;
 use ironfield_protocol::limits::SMALL_MATCH_SEATS;
 use std::collections::BTreeMap;

@@ -4,7 +4,9 @@
 //! has without a gap. Each group's events are one batch of the feed, whose name follows from the group. The store takes
 //! a name once, so the feed has those events once, however many hosts try and wherever they crash.
 
-use crate::{Batch, Listed, Name, Piece, PieceName};
+use crate::feed::Batch;
+use crate::name::Name;
+use crate::piece::{Listed, Piece, PieceName};
 use ironfield_protocol::api::{FeedEvent, MatchStatus};
 use ironfield_protocol::replay::{Header, Replay};
 use ironfield_protocol::{CellId, CutOff, CutOffReason, Digest, GroupId, frame};
@@ -64,7 +66,8 @@ impl Rescue {
             let (mut status, turns) = (listed.status, replay.turn_count());
             let (is_whole, has_ended) =
                 (turns == listed.turns, status.room.phase.is_over() && status.cut_off.is_none());
-            if !has_ended && !(is_whole && status.cut_off.is_some()) {
+            let keeps_its_ending = has_ended || is_whole && status.cut_off.is_some();
+            if !keeps_its_ending {
                 let (reason, (ahead, confirming)) = (CutOffReason::Sealed, Default::default());
                 status.cut(CutOff { turns, reason, ahead, confirming, may_have_had_result: false });
             }
@@ -94,10 +97,10 @@ impl Rescued {
     /// The name of its batch, for the cell `heir`. That is the only batch of its stream.
     pub fn batch_name(self, heir: CellId) -> Name {
         let (cell, group) = match self {
-            Rescued::Group(cell, group) => (cell, &group.0.clone()[..]),
-            Rescued::Cell(cell) => (cell, &[][..]),
+            Rescued::Group(cell, group) => (cell, group.0.to_vec()),
+            Rescued::Cell(cell) => (cell, Vec::new()),
         };
-        let digest = Digest::of(&[b"rescue", &cell.0.to_be_bytes()[..], group].concat());
+        let digest = Digest::of(&[b"rescue", &cell.0.to_be_bytes()[..], &group].concat());
         // Stream 0 holds bookmarks.
         Name::batch(heir, cell, u64::from_be_bytes(digest.0.as_chunks().0[0]) | 1, 0)
     }

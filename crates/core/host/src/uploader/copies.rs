@@ -174,7 +174,7 @@ impl Copy {
         original: Original,
         is_on_disk: impl Fn(SegmentNumber) -> bool,
     ) -> Option<PieceName> {
-        let stored = self.stored.as_ref().filter(|_| original.state.len() > 0)?;
+        let stored = self.stored.as_ref().filter(|_| original.has_matches())?;
         let has = BTreeSet::from_iter(stored.iter().filter_map(|it| it.segment));
         let needed = original.checkpoint.segments.keys().copied();
         let mut missing = needed.filter(|&it| !has.contains(&it.into()) && is_on_disk(it));
@@ -215,10 +215,14 @@ impl Copy {
 }
 
 impl Original<'_> {
+    fn has_matches(self) -> bool {
+        self.state.rooms().next().is_some()
+    }
+
     /// Whether no rescue can need this piece, given the `newest` list. That is so even if this leader has been deposed,
     /// since it goes by what was committed, and spares nothing that is later than its own state.
     fn can_spare(self, name: PieceName, newest: Option<Place>) -> bool {
-        let is_empty = self.state.len() == 0;
+        let is_empty = !self.has_matches();
         let is_done_with = |(term, count)| {
             let number = SegmentNumber { term, count };
             self.state.has_closed(number)
