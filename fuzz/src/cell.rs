@@ -376,6 +376,7 @@ impl Cell {
             Job::ArchiveEvidence { task, .. } => Done::EvidenceArchived { task, ok: true },
             Job::ArchiveSnapshot { task, .. } => Done::SnapshotArchived { task, ok: true },
             Job::ReadSnapshot(task) => Done::SnapshotRead { task, packed: None },
+            Job::Copy(group, _) => Done::Copied { group, ok: true, found: Some(Vec::new()) },
             Job::AnnounceSeals(groups) => Done::SealsAnnounced { groups, ok: true },
             Job::Witness { to_store, .. } => {
                 Done::Witnessed(Some(StoredRecord { mark: 1, bytes: to_store.unwrap_or_default() }))
