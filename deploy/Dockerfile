@@ -1,5 +1,5 @@
 # Build the image from the repository's root, with `docker` or `buildah`. The container runs as user
-# 7000, so that user must own the keys. docs/runbook.md says how to make the keys and host.toml.
+# 7000, so that user must own the keys. docs/operating/install.md says how to make the keys and host.toml.
 #
 #   docker build -f deploy/Dockerfile -t ironfield .
 #   chown -R 7000 /etc/ironfield/keys

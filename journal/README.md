@@ -4,10 +4,10 @@ The journal records why Ironfield is built as it is. Each entry covers one decis
 with their measurements, the choice, and the wrong guesses on the way.
 
 An entry describes the code as it was when the entry was written, and is not rewritten afterwards. For how
-things work today, read [docs/architecture.md](../docs/architecture.md). Older entries use
+things work today, read [docs/architecture.md](../docs/internals/architecture.md). Older entries use
 [older words](#older-words), and cite the [promises](../docs/guarantees.md) by number alone.
 
-[bugs/](bugs) has a file for each bug: how it showed, its cause, its fix and its test. [changes.md](changes.md) lists what changed
+[bugs/](bugs) has a file for each bug: how it showed, its cause, its fix and its test. [fixes.md](fixes.md) lists each release's fixes, and [changes.md](changes.md) lists what changed
 before the first release.
 
 ## Start here
@@ -192,6 +192,7 @@ before the first release.
 | [tests-that-can-fail](tests-that-can-fail.md) | Coverage marks, planted bugs and mutants keep the tests honest. |
 | [test-runner](test-runner.md) | The tests run side by side, under nextest. |
 | [readability](readability.md) | A new reader checked the tree, the comments and the size of a turn's path. |
+| [manual](manual.md) | The manual is sorted by reader, and uses the field's words in place of the code's. |
 | [fuzzing](fuzzing.md) | Fuzz targets corrupt real traffic instead of sending random bytes. |
 | [league](league.md) | How the load tester measures, and checks the promises. |
 | [witnesses](witnesses.md) | Each machine records its own stalls, and a rule fixed beforehand makes them faults. |

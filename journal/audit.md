@@ -519,7 +519,7 @@ set aside 9,112 late turns or inputs, and the witness explained even real gaps o
 - (b) One damaged file of a host's archive was not replaced in 60 s. The log does not say which. Three of the five that were damaged were batches of the feed.
 - (c) A sloppy player sent an input that it never sends again, 12 ms before it moved to another edge. It moved with no fault in force, after turns had come late.
 - (d) The witness set aside 37 breaches of P8 here, among them A4's gaps of 4 to 7.6 s.
-- (e) A slow retry of a pause or a resume was overtaken by the opposite order, and got a 409. That is A2's fix, and [the API](../docs/api.md) now says so,
+- (e) A slow retry of a pause or a resume was overtaken by the opposite order, and got a 409. That is A2's fix, and [the API](../docs/backend/api.md) now says so,
   but the check of Q12 allowed no such answer. The verdicts above are those of the unchanged check. Both records pass Q12 if it allows that 409
   only where the opposite order may have taken effect during the call.
 
@@ -753,7 +753,7 @@ kept out (Q89). Connections to the peer ports bore DSCP 20 or no mark, and those
 
 ### N6. An official's order gets a 409 for its own retry, even when it was the one carried out
 
-- **Broken:** Q12, and [the promise](../docs/season.md#officials) that an order which gets this 409 has had no effect.
+- **Broken:** Q12, and [the promise](../docs/backend/officials.md) that an order which gets this 409 has had no effect.
 - **It takes** a pause or a resume that is slow in a failover, and a caller that retries it at another node. No opposite order is needed.
 - **It shows** as "another order came first". In `cells`, two calls to resume took `pause_orders` from 1 to 3. The retry got a 200 with the count of 3, so the call
   that got the 409 was the one that had resumed the match.
@@ -1067,7 +1067,7 @@ Nobody else has checked them yet.
 - (c) Four players waited 2.2 to 2.5 s. The script had put their own edge first in their lists, so each dialled the edge that had just sent it away, against
   [the protocol](../docs/protocol.md#9-failover). Without that, the longest wait was 1.5 s. Seeds 711 and 712 moved no player to the lossy host, and 711 timed matches and not players.
 - (d) A host that was restarted on a disk which gave EIO said so and exited, until the errors had stopped. The scenario now allows that one exit. These two runs had three hosts.
-- (e) Creates that were retried after their groups had been disbanded got a 503, of which [the runbook](../docs/runbook.md#two-timers) warns. That scenario now retries only those of live matches.
+- (e) Creates that were retried after their groups had been disbanded got a 503, of which [the runbook](../docs/operating/host-failures.md#the-failure-timeout) warns. That scenario now retries only those of live matches.
   The 503's message, "the cell has too few working hosts", is misleading.
 
 The first run of `transfers` also killed every host beneath a download from the gateway. That showed nothing, since the gateway already had the whole file, and it was taken out.
@@ -1091,9 +1091,9 @@ No turn forked, none was lost that the script had not destroyed, and no answer w
 Three scenarios were made stricter first, the first two because another review had found them too loose.
 
 - `settings` had dropped every retry and clash for a match that had ended, so a second match would have gone unseen. It now sends them. It excuses only
-  [the runbook's 503](../docs/runbook.md#two-timers), and only once a healthy cell no longer lists the group: here for 155 of 164 matches. When a late answer was altered to name another match, Q4 broke.
+  [the runbook's 503](../docs/operating/host-failures.md#the-failure-timeout), and only once a healthy cell no longer lists the group: here for 155 of 164 matches. When a late answer was altered to name another match, Q4 broke.
 - `given-up` gave up any group that a 503 named. Q27 now breaks unless all of that group's matches had been written off. Four groups were named here.
-- `mixed` allows a host to exit if its disk gives EIO as it starts. The status must now be 2, and [the runbook](../docs/runbook.md#a-node-that-is-refused) says so. That happened nine times here.
+- `mixed` allows a host to exit if its disk gives EIO as it starts. The status must now be 2, and [the runbook](../docs/operating/host-failures.md#a-node-that-exits-by-itself) says so. That happened nine times here.
 
 | Scenario | Seed | Load | Verdict | Explained by | Late turns set aside |
 |---|---|---|---|---|---|
@@ -1467,7 +1467,7 @@ A script that is not kept tried three cases in which every seat gives the same o
 
 | Case | Control |
 |---|---|
-| The backend ends the match, and that `Ending` decides the game, as [the season's page](../docs/season.md#results) allows | The players finish first |
+| The backend ends the match, and that `Ending` decides the game, as [the season's page](../docs/backend/season.md#results) allows | The players finish first |
 | A player who is out sends a plain `Finish`, watches on, and gives the outcome 0.3 s after the others | It gives it before them |
 | One seat's outcome comes 10.5 s after the other's | After 5 s |
 
@@ -1682,7 +1682,7 @@ Of the frozen copy's 17, **three broke**.
 | `two-wiped` | 1402 | 61 to 72 | Held |  |
 
 - (a) A pause waited for 4.3 s at a frozen host. It was meanwhile repeated at another node, and a resume was given. The first call then got the 409 that the API documents, as at c5848559. The frozen copy allows no such answer.
-- (b) The same, at a host that heard no peer for 4 s. There the pause had been saved before the resume, as [the season's page](../docs/season.md#officials) allows.
+- (b) The same, at a host that heard no peer for 4 s. There the pause had been saved before the resume, as [the season's page](../docs/backend/officials.md) allows.
 
 Eight of the project's random scenarios then ran with a further seed.
 
@@ -1805,7 +1805,7 @@ Of the frozen copy's 17, **two broke**.
 | `two-wiped` | 1411 | 26 to 32 | Held |  |
 
 - (a) A pause was sent to three nodes during a partition. After one had answered, a resume was given, and another of the pauses was saved ahead of it. The resume got the 409 that
-  [the season's page](../docs/season.md#officials) documents, and the match stayed paused. The frozen copy allows no such answer.
+  [the season's page](../docs/backend/officials.md) documents, and the match stayed paused. The frozen copy allows no such answer.
 
 ## The last whole checks, at deec643b
 
@@ -1840,7 +1840,7 @@ The project's check then ran once more on the final servers, with seed 1431, at 
 
 - **`reboot` broke P8** (A6).
 - **`return` broke P8:** one match stood paused for 5.9 s, until it was ended. A pause and a later resume, neither with `pause_orders`, had both waited at a host for some seconds, and the pause had meanwhile been repeated at another.
-  Both then got a 200, and both answers said that the match was paused. That fits the first pause being carried out just after the resume, which [only `pause_orders` prevents](../docs/season.md#officials). We read this from the record, and did not reproduce it.
+  Both then got a 200, and both answers said that the match was paused. That fits the first pause being carried out just after the resume, which [only `pause_orders` prevents](../docs/backend/officials.md). We read this from the record, and did not reproduce it.
 
 The eight reproductions that need a quiet machine, other than the bursts, passed on those servers, X7's as its adapted copy.
 

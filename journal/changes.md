@@ -301,7 +301,7 @@ so one run missed the workload's aim of 130. A whole run took 61 to 79 s, agains
 - Each API key has its own allowance of the feed's bookmarks.
 - A reissue that names its `pass_generation` takes an `Idempotency-Key`, so that a retry gets its pass.
 - A seat whose input numbers a thief had used up can play in a match that goes on from that replay.
-- The turns after `Ending` no longer decide a game in `adjudicate`, and an outcome that [may rest on them](../docs/season.md#results) no longer makes a result `agreed`. Update your referee's SDK.
+- The turns after `Ending` no longer decide a game in `adjudicate`, and an outcome that [may rest on them](../docs/backend/season.md#results) no longer makes a result `agreed`. Update your referee's SDK.
   TypeScript's `Runner.advance` returns after the turn in which your backend ends the match, so that the game can give its outcome.
 - A dropped seat stays out for up to 3 s while the edge of a seat in play, in any cell, is dead or silent, so that its rival's answer is in time.
 - A create from a replay that is retried after ten minutes no longer gets a 404, a 400 or a match that then vanishes.
@@ -391,7 +391,7 @@ so one run missed the workload's aim of 130. A whole run took 61 to 79 s, agains
 
 - An edge whose network is full [paces its UDP packets](../docs/datagram.md#congestion), stops its duplicates and tells its clients
   to wait, so a cell recovers when the load falls. `ironfield_edge_congested_threads` and `ironfield_edge_packet_limit` show it.
-- Traffic between servers is marked with DSCP 20, for [networks that can send it first](../docs/runbook.md#a-congested-network).
+- Traffic between servers is marked with DSCP 20, for [networks that can send it first](../docs/operating/network.md#a-congested-network).
 - A UDP client that is catching up at a full edge is no longer left in silence, which made it dial again and again.
 
 ### Admission
@@ -413,7 +413,7 @@ so one run missed the workload's aim of 130. A whole run took 61 to 79 s, agains
 - Servers hold a snapshot under the digest of its bytes, and serve it only while it is the winner of its vote. A revoked
   pass backs no snapshot, one player in two seats counts once, and a report without a vouch counts against every claim.
 - The SDKs give up a snapshot whose own turn is disputed, even in a tie.
-- [One table](../docs/season.md#how-a-match-ends) says how a match ends. An outcome no longer ends the wait for a disconnected
+- [One table](../docs/backend/season.md#how-a-match-ends) says how a match ends. An outcome no longer ends the wait for a disconnected
   opponent, pauses do not count towards `finish_timeout_s`, and nothing that a no-show sends spares it the forfeit.
 - A result has each seat's `turns_at_outcome`, in replays of version 2 too. `adjudicate` judges an outcome at that turn, and
   its ruling has `forfeits`, which includes a player who quits.
@@ -473,7 +473,7 @@ so one run missed the workload's aim of 130. A whole run took 61 to 79 s, agains
 
 - A match has a result: its players, its times, each seat's outcome, and whether those agree. Officials can
   pause a match, remove a player and reissue a seat, and a match can pause for a disconnection. Replays have a
-  version 2 with the result, and the SDKs can settle a dispute from one. See [docs/season.md](../docs/season.md) (1fc1949).
+  version 2 with the result, and the SDKs can settle a dispute from one. See [docs/season.md](../docs/backend/season.md) (1fc1949).
 - API keys have scopes, and each request that may change something is logged with the name of its key (2f08b96).
 - A host no longer writes the file `roster` in its data directory. The file `registry` has the same list (53a947d).
 

@@ -15,7 +15,7 @@ An independent review attacked the rules of [a ranked season](season.md), and we
 - A thief's one input, numbered 2^32 - 1, left the seat with no numbers, even after a reissue.
 
 The rules were spread over four functions and two documents, which disagreed, and each test told one story that its author had
-thought of. They are now one table, `END_RULES`. A test compares it with the one in [docs/season.md](../docs/season.md#how-a-match-ends).
+thought of. They are now one table, `END_RULES`. A test compares it with the one in [docs/season.md](../docs/backend/season.md#how-a-match-ends).
 
 The options below were compared by reasoning, and only the chosen ones were built.
 

@@ -22,7 +22,7 @@ abandoned terms. The review's trial patch for the first row was one more.
 | Replace every unproven replica through Raft, under a new id, as CockroachDB does with a wiped store | It needs a majority, and after a power cut no replica is proven. The survey would be needed anyway, so there would be two mechanisms. |
 | Keep each group's members in etcd, or in the key group | A restart would wait for another service, or another group, to have a leader. |
 | Gossip every group's latest members to every host | It makes a stale log easy to spot, but a wiped host still knows nothing, and each replacement would write to sixteen disks. |
-| **Keep the survey, and record the four facts that it needs** | Chosen. [The architecture](../docs/architecture.md#recovery) has the rules. |
+| **Keep the survey, and record the four facts that it needs** | Chosen. [The architecture](../docs/internals/recovery.md) has the rules. |
 
 Only the last was built. The others fail on what they can recover from, and not on a figure.
 

@@ -30,7 +30,7 @@ out every first UDP packet. So whichever kind holds more places loses one, and a
 Each dial used to start TLS after 300 ms of silence. But a silent edge is far more often dead or busy than firewalled, so every
 redial of a dead machine made a TCP connection too. The question is whether UDP works on this client's network, and any edge can
 answer that. So the session now keeps the record, and tries TLS only when no edge has been heard
-([the rules](../docs/datagram.md#turning-it-on)). It also gives up on UDP for one dial if a handshake succeeds and nothing follows,
+([the rules](../docs/operating/network.md#udp)). It also gives up on UDP for one dial if a handshake succeeds and nothing follows,
 since on such a network UDP would win every race and the client would never join.
 
 `burst-udp.toml` ran for 60 s at a twentieth of its size, with 3,890 players and one machine without power for 25 s. The runs

@@ -1,5 +1,5 @@
 # Packages the SDKs for every platform when a version is tagged. This workflow has not been run yet,
-# because the repository has not been hosted on GitHub. docs/platforms.md says what has been.
+# because the repository has not been hosted on GitHub. docs/games/platforms.md says what has been.
 name: release
 
 on:

@@ -117,7 +117,7 @@ class Backend:
         return code, answer
 
     async def insist(self, *request, at_once=1, **facts):
-        """Retries what docs/api.md says is safe to retry, at another node if one is slow. No try is cut short."""
+        """Retries what docs/backend/api.md says is safe to retry, at another node if one is slow. No try is cut short."""
         tries = {self.spawn(self.ask(*request, **facts)) for _ in range(at_once - 1)}
         while True:
             tries.add(self.spawn(self.ask(*request, **facts)))
@@ -329,7 +329,7 @@ class Room:
         return self.id[4:16]
 
     def keeps_its_key(self):
-        """docs/api.md: a retry finds its match, "unless the retired cell was the match's own"."""
+        """docs/backend/api.md: a retry finds its match, "unless the retired cell was the match's own"."""
         is_on_a_disk = all(self.opened > over or self.name in kept for over, kept in self.backend.key_losses)
         return self.home() not in self.cell.closing and is_on_a_disk
 

@@ -1,4 +1,4 @@
-"""The checks of forks.py's record: a model of docs/saves.md's ledger of seats, and what a store's outage may cost."""
+"""The checks of forks.py's record: a model of the ledger in docs/backend/saves.md, and what a store's outage costs."""
 
 from math import inf
 from typing import Any, NamedTuple

@@ -94,7 +94,7 @@ async def compare_replays(backend: Backend, rooms: list[Room]) -> None:
 
 
 async def resume(backend: Backend, old: Room) -> None:
-    """Goes on from a cut-off as docs/api.md says. The new match is held to every promise."""
+    """Goes on from a cut-off as docs/backend/aborted-matches.md says. The new match is held to every promise."""
     code, file = await backend.insist(*old.download("replay"))
     if not expect("Q114", code == 200, f"the replay of {old.name} got {code} {file}"):
         return

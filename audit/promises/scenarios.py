@@ -247,7 +247,7 @@ async def api_port(nemesis):
 
 
 async def orders(nemesis):
-    """Orders are on their way as a node fails. Each is seen through, as docs/api.md says, and then the opposite
+    """Orders are on their way as a node fails. Each is seen through, as docs/backend/officials.md says, and then the opposite
     order is given.
     """
     cell, backend = nemesis.cell, nemesis.backend

@@ -16,7 +16,7 @@ second copy for a repeat only if the count had risen by exactly one.
 
 The room remembers where the present run of equal orders began. A copy of any of them is a repeat, while the match is still as it asked.
 
-If a different order follows before the answer, the first still gets a 409, since that order stands. [The documents](../../docs/season.md#officials)
+If a different order follows before the answer, the first still gets a 409, since that order stands. [The documents](../../docs/backend/officials.md)
 no longer say that it then never had an effect.
 
 ## Test

@@ -14,7 +14,7 @@ The three know of no other host, and are bit for bit a cell of three after a pow
 ## Fix
 
 None is possible in the cell. Only something outside it, such as etcd, could tell, and matches must go on without etcd.
-[The runbook](../../docs/runbook.md#restoring-a-backup) says how to avoid it.
+[The runbook](../../docs/operating/data-loss.md#restoring-a-backup) says how to avoid it.
 
 ## Test
 

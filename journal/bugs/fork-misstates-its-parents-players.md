@@ -4,7 +4,7 @@
 
 ## How it showed
 
-All five cases take only plain use, and break what [saves](../../docs/saves.md) says of `occupants` and `players`.
+All five cases take only plain use, and break what [saves](../../docs/backend/saves.md) says of `occupants` and `players`.
 
 1. A match is paused, Cat is removed, and it is forked. The fork's result has her as a `no_show`, though she played every
    recorded turn. With a resume before the fork it does not. `adjudicate` excuses her, as she is removed.

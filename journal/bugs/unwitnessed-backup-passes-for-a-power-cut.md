@@ -18,7 +18,7 @@ second form. The hosts must resume by themselves after that, and they cannot act
 ## Fix
 
 None is possible in the servers. Only clients know better. They may never return, one that is behind may return first,
-and a cheat could stop a hundred matches by claiming a later turn. [The runbook](../../docs/runbook.md#restoring-a-backup)
+and a cheat could stop a hundred matches by claiming a later turn. [The runbook](../../docs/operating/data-loss.md#restoring-a-backup)
 says how to avoid it.
 
 ## Test

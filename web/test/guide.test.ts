@@ -1,4 +1,4 @@
-// The TypeScript half of docs/guide.md, followed as a reader would follow it.
+// The TypeScript half of docs/games/guide.md, followed as a reader would follow it.
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
@@ -11,7 +11,7 @@ import { TIMEOUT_MS, program, startDev } from "./support/server.js";
 const read = (path: string) => readFileSync(new URL(path, import.meta.url), "utf8");
 
 test("the guide's code is the example", () => {
-  const blocks = [...read("../../docs/guide.md").matchAll(/^```ts\n(.*?)^```/gms)];
+  const blocks = [...read("../../docs/games/guide.md").matchAll(/^```ts\n(.*?)^```/gms)];
   assert.equal(blocks.map(([, code]) => code).join("\n"), read("../examples/first-match.ts"));
 });
 

@@ -1,4 +1,4 @@
-//! The JSON bodies of the HTTP API. `docs/api.md` has the routes.
+//! The JSON bodies of the HTTP API. `docs/backend/api.md` has the routes.
 
 mod cells;
 mod decommission;

@@ -1,5 +1,5 @@
 //! A *broadcast* is a match as files over HTTP, which any cache can carry to any number of *viewers*.
-//! `docs/broadcast.md` has the layouts.
+//! `docs/replay.md` has the layouts.
 
 use crate::client::SnapshotHeader;
 use crate::{MatchId, MatchSpec, PackedDigest, TurnNumber};

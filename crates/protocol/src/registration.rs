@@ -71,7 +71,7 @@ pub struct Policy {
     #[schemars(range(max = TIMEOUT_S_MAX))]
     pub disconnect_pause_s: u32,
     /// How long the match goes on, pauses apart, for seats that play on after others have given an
-    /// outcome. `docs/season.md` says how many must have.
+    /// outcome. `docs/backend/season.md` says how many must have.
     #[schemars(range(min = 1, max = TIMEOUT_S_MAX))]
     pub finish_timeout_s: u32,
 }

@@ -1,7 +1,7 @@
 //! The result of a match: who played, when, and what each seat says that the outcome was.
 //!
 //! The server never runs the game, so it cannot know who won. It records what the seats say, and
-//! whether they say the same. `docs/season.md` explains how a league settles a dispute.
+//! whether they say the same. `docs/backend/disputes.md` explains how a league settles a dispute.
 
 use crate::{Occupant, PassGeneration, Seat, TurnNumber};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};

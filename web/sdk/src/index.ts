@@ -1,4 +1,4 @@
-// The Ironfield client for browsers and Node. For a tutorial, see docs/guide.md in the repository.
+// The Ironfield client for browsers and Node. For a tutorial, see docs/games/guide.md in the repository.
 
 export type { CloseReason, EdgeAddress, MatchSpec, Pass, Refusal } from "../core/client-types.js";
 export type { Input, MatchEvent, Request, SeatHash, Turn } from "../core/client-types.js";

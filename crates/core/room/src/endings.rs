@@ -4,7 +4,7 @@
 //! So a match may end over a seat's head, but only after a wait, and the result says at which turn
 //! each outcome was given. A referee who replays the match can then tell the two apart.
 //!
-//! `docs/season.md` prints this table, and a test keeps the two the same.
+//! `docs/backend/season.md` prints this table, and a test keeps the two the same.
 
 use ironfield_protocol::SeatSet;
 use ironfield_protocol::limits::SMALL_MATCH_SEATS;

@@ -3,7 +3,7 @@
 //! One number, the [`Format`], covers all of it. A build reads every format from [`Format::FIRST`]
 //! to [`Format::NEWEST`], and runs those from [`Format::FLOOR`] on, with one set of types: a field
 //! or a variant that a later format added says so ([`Since`], [`OptionalSince`], [`Needs`]), and
-//! takes no bytes in earlier ones. `docs/upgrades.md` has the recipe.
+//! takes no bytes in earlier ones. `docs/internals/formats.md` has the recipe.
 //!
 //! Serde cannot pass an argument down to a field, so the format being read or written is kept in
 //! a thread-local for the length of [`Format::scope`]. Only serde reads it. Code that makes a

@@ -1,4 +1,4 @@
-//! The game of `docs/guide.md`: a tug of war. Give it a pass to play, or a replay's path to check.
+//! The game of `docs/games/guide.md`: a tug of war. Give it a pass to play, or a replay's path to check.
 
 use ironfield_client::protocol::Pass;
 use ironfield_client::protocol::replay::{BODY_BYTES_MAX, Replay};

@@ -2,7 +2,7 @@
 //! ranked match.
 //!
 //! It reads `IRONFIELD_URL` and `IRONFIELD_KEY`, and `IRONFIELD_TRUST` if the cluster has its own
-//! `trust.pem`. `docs/season.md` explains what it does.
+//! `trust.pem`. `docs/backend/disputes.md` explains what it does.
 
 #[expect(dead_code, reason = "only the game's rules are needed")]
 #[path = "first_match.rs"]

@@ -3,7 +3,7 @@
 //! For each format, `formats/N/` has a file for each crate. It lists every field and variant that
 //! the crate's types have in that format, and then golden bytes that between them use every
 //! variant. Both are derived from the types, so there are no samples to keep complete by hand.
-//! `scripts/record-formats` writes the files, and `docs/upgrades.md` says when that is allowed.
+//! `scripts/record-formats` writes the files, and `docs/internals/formats.md` says when that is allowed.
 
 #![forbid(unsafe_code)]
 
@@ -77,7 +77,9 @@ fn check_in(formats: impl Iterator<Item = Format>, name: &str, list: impl Fn(&mu
         }
         let advice = match may_change {
             true => "If that is meant, run scripts/record-formats.",
-            false => "That format is frozen: add to a later one, as docs/upgrades.md describes.",
+            false => {
+                "That format is frozen: add to a later one, as docs/internals/formats.md describes."
+            }
         };
         panic!("format {format} of `{name}` has changed:\n{}{advice}", difference(&recorded, &now));
     }

@@ -25,7 +25,7 @@ fn the_documents_print_the_table() {
         format!("| {} | {wait} | `{reason}` |\n", rule.when)
     });
     let table = format!("|---|---|---|\n{}\n", rows.concat());
-    assert!(include_str!("../../../../../docs/season.md").contains(&table), "{table}");
+    assert!(include_str!("../../../../../docs/backend/season.md").contains(&table), "{table}");
 }
 
 #[test]
@@ -481,7 +481,7 @@ impl Trial {
         trial
     }
 
-    /// What a referee who follows `docs/season.md` makes of the match, or `None` if it is not over.
+    /// What a referee who follows `docs/backend/season.md` makes of the match, or `None` if it is not over.
     fn fates(&self) -> Option<[Fate; 2]> {
         let result = self.table.room.result();
         let (outcome, forfeits) = if result.agreement? == Agreement::Agreed {

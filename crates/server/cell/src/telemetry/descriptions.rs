@@ -1,4 +1,4 @@
-//! The help text of every metric. A new metric needs an entry here and a row in `docs/metrics.md`.
+//! The help text of every metric. A new metric needs an entry here and a row in `docs/operating/metrics.md`.
 
 use metrics::{describe_counter, describe_gauge, describe_histogram};
 
@@ -380,7 +380,7 @@ mod tests {
 
     #[test]
     fn the_documented_metrics_are_the_described_ones() {
-        let page = include_str!("../../../../../docs/metrics.md");
+        let page = include_str!("../../../../../docs/operating/metrics.md");
         let documented: BTreeSet<_> =
             page.lines().filter_map(|row| row.strip_prefix("| `")?.split('`').next()).collect();
         let others = [

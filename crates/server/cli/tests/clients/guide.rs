@@ -1,4 +1,4 @@
-//! Runs the Rust half of `docs/guide.md`.
+//! Runs the Rust half of `docs/games/guide.md`.
 
 #[expect(dead_code, reason = "its `main` only reads the command line")]
 #[path = "../../../../sdk/rust/examples/first_match.rs"]
@@ -11,7 +11,7 @@ use std::fs::read_to_string;
 
 #[test]
 fn the_guide_shows_the_code_that_is_tested() {
-    let guide = read_to_string(in_repository("docs/guide.md")).unwrap();
+    let guide = read_to_string(in_repository("docs/games/guide.md")).unwrap();
     let example = read_to_string(in_repository("crates/sdk/rust/examples/first_match.rs")).unwrap();
     let blocks = guide.split("```rust\n").skip(1).map(|rest| rest.split("```").next().unwrap());
     assert!(blocks.inspect(|block| assert!(example.contains(block), "{block}")).count() > 0);
