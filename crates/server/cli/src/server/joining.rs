@@ -46,9 +46,10 @@ pub async fn settle(node: &mut NodeArgs, host: Option<&mut ReplicaArgs>) -> Resu
             return Ok(());
         }
         (None, None) => {
+            let keys = Keys::open(&node.keys).context("cannot read the keys")?;
             // A node that cannot keep its id would ask for another at each start.
             data.iter().try_for_each(|data| save(data, b""))?;
-            let saved = ask_until_answered(node, host.is_some()).await?;
+            let saved = ask_until_answered(node, &keys, host.is_some()).await?;
             let bytes = serde_json::to_vec_pretty(&Stamped::new(&saved))?;
             data.iter().try_for_each(|data| save(data, &bytes))?;
             saved
@@ -76,10 +77,9 @@ pub async fn settle(node: &mut NodeArgs, host: Option<&mut ReplicaArgs>) -> Resu
     Ok(())
 }
 
-async fn ask_until_answered(node: &NodeArgs, is_host: bool) -> Result<Saved> {
+async fn ask_until_answered(node: &NodeArgs, keys: &Keys, is_host: bool) -> Result<Saved> {
     let mut said = String::new();
     for address in node.join.iter().cycle() {
-        let keys = Keys::open(&node.keys).context("cannot read the keys")?;
         let client = Client::new(&node.api_url(address), &keys.api_key(), Some(&keys.trust()))?;
         let why = match ask(&client, is_host).await {
             Ok(Some(mut saved)) => {

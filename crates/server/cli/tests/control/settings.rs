@@ -97,7 +97,9 @@ fn the_example_files_are_sound_and_a_flag_wins_over_them() {
         let example = std::fs::read_to_string(lab.path("node.toml")).unwrap();
         assert!(!example.contains("\nretention_days"), "it would delete replays");
         // The keys are read once all else has been checked, and before anything is opened.
-        assert_refused(&lab, &format!("{role} --keys elsewhere --config node.toml"), "elsewhere/");
+        let line = format!("{role} --keys elsewhere --data data --config node.toml");
+        assert_refused(&lab, &line, "elsewhere/");
+        assert!(!lab.path("data").exists(), "it has written");
     }
 }
 
