@@ -40,8 +40,22 @@ that when it lists the pieces again: after a failure, after 64 updates, and afte
 A reader took a retired cell's streams for finished, and listed them once. So the result of a cell that played on would have stayed out of the feed for hours.
 Listing those streams at each empty page would cost two listings for each lost host, for ever. The heir lists the lost cell's check-ins instead, which change after each write.
 
+## What the copies cost
+
+This is one local run of 92 s, on a busy machine, with an optimised build that has assertions. Three hosts played 300 matches of `workloads/steady.toml` in four groups.
+
+| | Measured | For 300,000 such matches (calculated) |
+|---|---|---|
+| Writes | 12, which is one for each group in 30 s | 100 a second, and as many deletions once matches end |
+| Bytes | 11.2 MB for 275,499 turns, or 41 for each turn | 122 MB a second |
+| The replica threads | 39 of 25,386 samples in `perf`, or 0.15%. Compaction had 180 | |
+| The threads that read and pack | 158 ms, or 0.17% of a core | Under two cores |
+
+The time to send the bytes was not measured apart. No build without copies was run in turn, since a difference of 0.15% is far below such runs' noise.
+
 ## Wrong guesses
 
+- We expected 60 bytes for each turn, and so half as much traffic again.
 - We first stored a list whenever some entry had changed a room. But a lobby logs how long it has waited, so a group that did nothing made two requests every 30 s.
   A list is now compared with the last one.
 
