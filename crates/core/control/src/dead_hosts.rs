@@ -147,7 +147,7 @@ impl std::fmt::Display for Disbelief {
             Disbelief::Unasked(hosts) => {
                 write!(
                     out,
-                    "host(s) {} are running, and cannot be asked whether they hear it",
+                    "host(s) {} are running, and cannot be asked whether they are in contact with it",
                     listed(hosts)
                 )
             }

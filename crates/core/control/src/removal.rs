@@ -102,7 +102,7 @@ impl Inquiry {
                 ));
             }
             Some(Obstacle::Forgotten) => Some(format!(
-                "host {id} may hold a group that its other hosts have forgotten, or that was lost with them"
+                "host {id} may hold a group that is on no other disk, because its other hosts have lost their data"
             )),
             Some(Obstacle::OnlyLog(group)) => {
                 Some(format!("host {id} may have the only log of group {group}"))

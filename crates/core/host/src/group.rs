@@ -454,7 +454,7 @@ impl Group {
             self.relays.release(slot);
         }
         if let Outcome::Held = outcome {
-            tracing::warn!(group = %self.consensus.group, "every live match is held");
+            tracing::warn!(group = %self.consensus.group, "most replicas have restarted, so every live match is held until its players return");
             self.relays = Relays::default();
         }
         if let Outcome::SegmentsGivenUp = outcome {

@@ -98,7 +98,7 @@ impl Admin {
         if let groups @ 1.. = groups_that_need(&evidence, self.info.id) {
             tracing::warn!(
                 groups,
-                "stopping costs groups their majority: their matches stand still until this host is back"
+                "stopping costs groups their majority: their matches are stalled until this host is back"
             );
         }
         drained

@@ -45,7 +45,7 @@ fn unless_changed(draft: Draft<'_>, as_of: u64) -> Result<Draft<'_>> {
     let cell = draft.record.identity.cell;
     if draft.record.version != as_of {
         return Err(nothing_changed(format_args!(
-            "the record of cell {cell} has changed since this order was given; give it again"
+            "the record of cell {cell} has changed since this command was given; run it again"
         )));
     }
     Ok(draft)
@@ -294,7 +294,7 @@ impl Rpc for ConfirmEmpty {
         }
         if overview.untraced != 0 {
             return Err(Error::conflict(
-                "disks have forgotten together, so a group may be gone without a trace; bring \
+                "several disks lost data at once, so a group may be gone without a trace; bring \
                  them back, or run `ironfield admin accept-damage --untraced` in that cell",
             ));
         }

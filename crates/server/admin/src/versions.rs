@@ -56,6 +56,6 @@ async fn untraced_version(node: &Admin) -> Result<u64> {
         tokio::time::sleep(LOOK_AGAIN_AFTER).await;
     }
     Err(nothing_changed(
-        "a host has yet to learn what its disk has lost; first do whatever else `ironfield admin health` asks",
+        "a host is still recovering from data loss; fix the other problems that `ironfield admin health` lists, then retry",
     ))
 }

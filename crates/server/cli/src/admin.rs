@@ -44,9 +44,9 @@ enum Command {
         #[arg(long, conflicts_with = "cell")]
         all: bool,
     },
-    /// Found a new cell without waiting for its absent hosts. Only for a cell that has never run:
-    /// with every host up, a cell founds itself. In a founded cell of a new cluster that uses etcd, say that
-    /// there are no older cells
+    /// Bootstrap a new cell without waiting for its absent hosts. Only for a cell that has never run:
+    /// with every host up, a cell bootstraps by itself. In the first cell of a new cluster that uses
+    /// etcd, this also confirms that there are no older cells
     Init,
     /// Add a running node to the cell. One that names a member with --peer adds itself
     Add {
@@ -62,15 +62,15 @@ enum Command {
         #[arg(long)]
         wait: bool,
     },
-    /// Take a host out of its cell for good: give it up, wait until it has handed everything over, drain it
+    /// Take a host out of its cell for good: copy its replicas to other hosts, drain it
     /// and remove it. Its process then exits. Safe to repeat and to interrupt, since the cell finishes by itself
     Decommission {
         /// The host's id, or `self` for the one at --url
         host: Named,
     },
     /// Say that a machine is destroyed, with its disk, once your cloud has confirmed that. The cell accepts the loss,
-    /// cuts off the matches that have lost two such disks, and removes the machine's nodes. Refused while any host hears
-    /// the machine. Safe to repeat and to interrupt, since the cell finishes by itself
+    /// aborts the matches that have lost two such disks, and removes the machine's nodes. Refused while any host is in
+    /// contact with the machine. Safe to repeat and to interrupt, since the cell finishes by itself
     Destroyed {
         /// The ids of the nodes whose machines are destroyed
         #[arg(required_unless_present = "machine")]
@@ -88,18 +88,18 @@ enum Command {
     },
     /// Forget a node that is stopped. Refused while it may have the last copy of anything
     Remove { node: NodeId },
-    /// Let groups that wait for a host go on without it. Only if its disk is gone for good. It cuts no
-    /// match off: a group that may have lost a turn stays stopped
+    /// Let groups that wait for a host go on without it. Only if its disk is gone for good. It aborts no
+    /// match: a group that may have lost a turn stays stopped
     AcceptLoss { host: NodeId },
-    /// Give up the data that `health` reports as lost. A group that has stopped is sealed: its live
-    /// matches are cut off for good, and can be resumed only under new ids
+    /// Give up the data that `health` reports as lost. A group that has stopped is force-closed
+    /// (sealed): its live matches are aborted, and can be continued only under new ids
     AcceptDamage {
         #[arg(required_unless_present_any = ["all", "untraced"])]
         group: Option<GroupId>,
-        /// List every group that has stopped, with its matches. With --yes, seal them
+        /// List every group that has stopped, with its matches. With --yes, force-close them
         #[arg(long, conflicts_with_all = ["group", "untraced"])]
         all: bool,
-        /// Seal the groups that --all lists
+        /// Force-close the groups that --all lists
         #[arg(long, requires = "all")]
         yes: bool,
         /// Give up every group of which no disk has a trace, so that unknown matches get a 404 again
@@ -127,7 +127,7 @@ enum Command {
     RetireCell {
         number: CellId,
         /// Retire it although it was not closed, or its archive is not shared. Its live matches are
-        /// cut off at the turns that it has copied to a shared archive, and the rest is lost
+        /// aborted at the turns that it has copied to a shared archive, and the rest is lost
         #[arg(long)]
         accept_loss: bool,
     },
@@ -287,10 +287,10 @@ async fn seal_all(client: &Client, cell: Option<CellId>, is_confirmed: bool) -> 
         Vec::from_iter(cluster.groups.into_iter().filter_map(|it| Some((it.id, it.stopped?))));
     ensure!(!stopped.is_empty(), "nothing changed: no group has stopped");
     for (group, matches) in &stopped {
-        eprintln!("Group {group} has stopped. Matches to cut off: {}", matches.len());
+        eprintln!("Group {group} has stopped. Matches to abort: {}", matches.len());
         matches.iter().for_each(|id| eprintln!("  {id}"));
     }
-    ensure!(is_confirmed, "nothing changed: to seal these groups, repeat the command with --yes");
+    ensure!(is_confirmed, "nothing changed: to force-close them, repeat the command with --yes");
     for (done, (group, _)) in stopped.into_iter().enumerate() {
         let sealed = Client::json::<Cluster>(accept_damage(client, group).query(&in_cell)).await;
         sealed.map_err(outcome::of_order).with_context(|| match done {

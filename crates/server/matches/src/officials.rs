@@ -89,7 +89,7 @@ impl Matches {
         let order = Order::Reissue { seat, generation, player, token };
         let status = self.officiate(id, order).await?;
         if passes::generation(&status, seat) != generation {
-            return Err(Error::conflict("another order about that seat came at the same time"));
+            return Err(Error::conflict("another command about that seat came at the same time"));
         }
         let pass = self.seat_passes(&status, [(seat, generation)], lifetime).await?.remove(0);
         Ok(Reissued { status, pass })

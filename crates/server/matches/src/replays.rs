@@ -167,7 +167,7 @@ fn ensure_over(status: &MatchStatus) -> Result<()> {
     match (status.room.phase.is_over(), status.held) {
         (true, _) => Ok(()),
         (false, true) => {
-            Err(Error::unavailable("the match is held until its players have been heard"))
+            Err(Error::unavailable("the match is held after a power cut until its players return"))
         }
         (false, false) => Err(Refusal::NotEnded.into()),
     }

@@ -53,7 +53,7 @@ pub(crate) async fn status_after(node: &Matches, id: MatchId, call: Call) -> Res
         return status_in_a_lost_cell(node, id).await;
     } else if id.cell() != own && !view.is_retired(id.cell()) {
         return Err(Error::unavailable(format_args!(
-            "cell {own} has yet to hear that it is an heir"
+            "cell {own} has not taken over the retired cell yet"
         )));
     }
     let lookup = async {

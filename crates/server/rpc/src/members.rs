@@ -48,7 +48,7 @@ impl Peers {
             return Ok(());
         }
         self.ensure_listed()?;
-        Err(Error::unavailable("this node has yet to hear from etcd or its hosts"))
+        Err(Error::unavailable("this node has not reached etcd or its hosts yet"))
     }
 
     /// Fails while an idempotency key may be at a cell that etcd has lost.

@@ -15,7 +15,7 @@ pub fn nothing_is_lost(evidence: &Evidence) -> Vec<Problem> {
     let mut problems = BTreeSet::new();
     for GroupStatus { id: group, stopped, .. } in evidence.groups() {
         let stopped = stopped.filter(|_| !records::is_awaited_by(evidence, group));
-        problems.extend(stopped.map(|matches| ProblemName::GroupStopped.says(format!("Group {group} stands still: part of its log may be damaged or gone on every disk that saved it. Bring back a disk that has it, or run `ironfield admin accept-damage {group}`, which cuts off its matches: {}.", counted(&matches)))));
+        problems.extend(stopped.map(|matches| ProblemName::GroupStopped.says(format!("Group {group} stands still: part of its log may be damaged or gone on every disk that saved it. Bring back a disk that has it, or run `ironfield admin accept-damage {group}`, which force-closes the group and aborts its matches: {}.", counted(&matches)))));
     }
     let views = evidence.cores().flat_map(|(id, core)| core.groups.iter().map(move |it| (id, it)));
     for (host, view) in views {
@@ -28,7 +28,7 @@ pub fn nothing_is_lost(evidence: &Evidence) -> Vec<Problem> {
         }
     }
     for (host, core) in evidence.cores().filter(|(_, core)| !core.sealed_matches.is_empty()) {
-        problems.insert(ProblemName::SealedUnarchived.says(format!("Matches of sealed groups that host {host} has yet to archive: {}. If this lasts, mend the archive, or start the hosts that are down or accept their loss.", counted(&core.sealed_matches))));
+        problems.insert(ProblemName::SealedUnarchived.says(format!("Matches of force-closed (sealed) groups that host {host} has yet to archive: {}. If this lasts, mend the archive, or start the hosts that are down or accept their loss.", counted(&core.sealed_matches))));
     }
     problems.into_iter().collect()
 }

@@ -158,7 +158,7 @@ pub fn all_make_progress(evidence: &Evidence) -> Vec<Problem> {
     let leaderless = tally(
         evidence,
         ProblemName::GroupsLeaderless,
-        "with no leader, whose matches stand still",
+        "with no leader, whose matches are stalled",
         |group| group.leader().is_none(),
     );
     let stuck =

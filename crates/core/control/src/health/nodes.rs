@@ -78,9 +78,10 @@ fn problem(report: &NodeReport, evidence: &Evidence) -> Option<Problem> {
             ProblemName::HostDegraded,
             "has a slow or full disk, or a slow network, or no gateway reaches it",
         ),
-        NodeState::Unready => {
-            (ProblemName::NodeNotReady, "is not ready: it is catching up, or hears too few hosts")
-        }
+        NodeState::Unready => (
+            ProblemName::NodeNotReady,
+            "is not ready: it is catching up, or is in contact with too few hosts",
+        ),
         NodeState::Ready => return None,
     };
     Some(name.says(format!("{} {id} {problem}.", if is_host { "Host" } else { "Gateway" })))
@@ -102,7 +103,7 @@ pub fn notices(evidence: &Evidence) -> Vec<String> {
 pub fn none_doubts_its_disk(evidence: &Evidence) -> Vec<Problem> {
     let problem = |(id, _)| {
         ProblemName::NodeNotReady.says(format!(
-            "Host {id} has a blank or an old disk, and is making sure that it lacks no group."
+            "Host {id} has a blank or an old disk, and is asking the other hosts which groups it must copy."
         ))
     };
     evidence.cores().filter(|(_, core)| core.is_in_doubt).map(problem).collect()

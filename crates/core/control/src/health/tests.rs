@@ -199,7 +199,7 @@ fn a_seal_is_advised_only_for_a_group_that_has_no_leader() {
     let mut cell = sound_cell();
     group(&mut cell, 2).log_lost = true;
     assert_eq!(cell.problems(), []);
-    assert_reported("`, which cuts off its matches: 1", |cell| {
+    assert_reported("`, which force-closes the group and aborts its matches: 1", |cell| {
         group(cell, 1).role = Role::Follower;
         (group(cell, 2).log_lost, group(cell, 2).stopped_matches) =
             (true, vec![Default::default()]);

@@ -219,7 +219,7 @@ pub enum Refusal {
     #[error("{0}")]
     NoEffect(String),
     #[error(
-        "the match is held until its players have confirmed its turns, as after a power cut; ask again"
+        "the match is held: its hosts have restarted, as after a power cut, and it waits for its players to confirm its turns; ask again"
     )]
     Held,
     /// No replica of the match's sealed group knows it. This stands only if the archive lacks it too.

@@ -98,7 +98,7 @@ impl OrderCase<'_> {
             (Some(why), None) => return Err(OrderFailure::Refused(why)),
             (None, None) => return Err(OrderFailure::Unheard("no host answered".into())),
             _ if !running.is_empty() => {
-                Some(format!("host(s) {} are running but did not get the order", listed(running)))
+                Some(format!("host(s) {} are running but did not get the command", listed(running)))
             }
             (Some(why), Some((host, _))) => Some(format!("{why}, but host {host} may have acted")),
             _ if !has_acted => Some("no host answered".into()),

@@ -18,7 +18,7 @@ impl Host {
     pub(super) fn own_up(&mut self) {
         cov_mark::hit!(witness_showed_that_the_disk_is_old);
         tracing::warn!(
-            "the bucket or other hosts have heard this one save more than its disk has: it is old"
+            "this host's disk is behind what the store or the other hosts last saw of it, so it is old"
         );
         let cx = &mut self.cx;
         cx.wal.begin_doubt();
@@ -84,7 +84,7 @@ impl Host {
             if !is_founder && is_shared && doubt.loss != Loss::Unconfirmed {
                 cov_mark::hit!(two_disks_forgot_together);
                 tracing::warn!(
-                    "two disks have forgotten together, so a group may be gone without a trace"
+                    "two hosts lost data at once, so a whole group may be lost; see GroupsUntraced in the runbook"
                 );
                 self.cx.cell.register.untraced.note_loss(self.cx.config.id, self.cx.rng.u64(1..));
                 self.save_register();

@@ -129,7 +129,7 @@ impl Host {
         if !self.awaits_init() {
             Err(Refusal::NoEffect("the cell is already founded".into()))
         } else if as_of.is_some_and(|it| it < cell.register.generation().into()) {
-            Err(Refusal::NoEffect("the key group was lost after this order was given".into()))
+            Err(Refusal::NoEffect("the key group was lost after this command was given".into()))
         } else if !self.is_unanimous(voters) {
             Err(Refusal::Unavailable)
         } else if self.propose_key_group() {

@@ -23,7 +23,8 @@ impl Host {
             Call::AcceptUntraced => match self.cx.cell.register.untraced.accept(as_of) {
                 true => Ok(()),
                 false => Err(Refusal::NoEffect(
-                    "no group is in doubt, or more have been since this order was given".into(),
+                    "no group may be lost, or more data has been lost since this command was given"
+                        .into(),
                 )),
             },
             Call::Init => {
@@ -71,7 +72,7 @@ impl Host {
         }
         if version < known {
             cov_mark::hit!(late_order_refused);
-            return Err(Refusal::Invalid(format!("a later order about host {host} came first")));
+            return Err(Refusal::Invalid(format!("a later command about host {host} came first")));
         }
         decisions.decide_after(version, host, verdict);
         cell.register.departures.tidy(decisions, &cell.register.ages);
@@ -92,7 +93,7 @@ impl Host {
         let version = register.decisions.version(host);
         // The register may have brought this very order's verdict ahead of it.
         if as_of.is_some_and(|it| it.saturating_add(1) < version) {
-            return Err(Refusal::Invalid(format!("a later order about host {host} came first")));
+            return Err(Refusal::Invalid(format!("a later command about host {host} came first")));
         }
         register.departures.note_destroyed(host, version);
         Ok(())

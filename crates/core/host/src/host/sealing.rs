@@ -102,7 +102,7 @@ impl Host {
                 replica.log().cloned()
             }
         };
-        tracing::warn!(group = %id, "the group is sealed, so its live matches are cut off");
+        tracing::warn!(group = %id, "the group is force-closed (sealed), so its live matches are aborted");
         let Some(log) = log else {
             // The replica that has a log may find its own copies damaged when it archives them.
             let files = cx.segments.files(id);

@@ -164,7 +164,7 @@ impl Leading<'_> {
             }
             let verdict = hearing.verdict(cx.now, room, held);
             if let Some(verdict) = verdict.filter(|_| !leader.links_due.contains_key(&id)) {
-                tracing::info!(%id, ?verdict, claims = ?hearing.claims, "a hold ends");
+                tracing::info!(%id, ?verdict, claims = ?hearing.claims, "a match's recovery check has ended");
                 let command = match verdict {
                     Verdict::PlayOn => Command::PlayOn(id),
                     Verdict::CutOff(reason) => Command::CutOff(id, reason),

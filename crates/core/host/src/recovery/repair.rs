@@ -158,7 +158,7 @@ impl Repair {
             Verdict::Proceed
         } else {
             cov_mark::hit!(log_lost_on_every_disk);
-            tracing::error!(group = %findings.group, ?best, ?damaged, "part of the log is on no disk; the group's matches stand still");
+            tracing::error!(group = %findings.group, ?best, ?damaged, "part of the log is on no disk; the group's matches are stalled");
             Verdict::AskAgain { at: cx.now + SEARCH_EVERY }
         }
     }

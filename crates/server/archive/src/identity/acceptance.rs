@@ -31,7 +31,7 @@ impl Archive {
         let all = self.survey(cell, hosts, token).await;
         self.store.withdraw_token(token).await;
         let all = all?;
-        ensure!(digest(&all) == as_of, "the archive has changed since the order was given");
+        ensure!(digest(&all) == as_of, "the archive has changed since the command was given");
         ensure!(all.iter().all(|it| it.sees_token), "the hosts find different archives at {place}");
         let moves = all.iter().filter_map(|host| Some(host.record.as_ref()?.moves + 1)).max();
         let moves = moves.unwrap_or(1);

@@ -67,7 +67,7 @@ pub fn judge(
         return choose(own, all, setting);
     };
     if records().any(|other| other.moves == record.moves && other != record) {
-        let why = "has heard of two archives that are each said to be the cell's";
+        let why = "knows of two archives that are each said to be the cell's";
         return (own.record.clone(), Verdict::Wrong(why.into()));
     }
     let (place, right) = (&own.place, &record.place);

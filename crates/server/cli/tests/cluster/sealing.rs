@@ -64,8 +64,11 @@ fn a_deposed_leaders_unsaved_turns_are_not_kept_and_the_match_is_resumed_under_a
     cell.restart(&[leader]);
     others.iter().for_each(|&lost| accept_loss(&cell, leader, lost));
 
-    let remedy =
-        format!("accept-damage {}`, which cuts off its matches: 1 ({})", game.id.group(), game.id);
+    let remedy = format!(
+        "accept-damage {}`, which force-closes the group and aborts its matches: 1 ({})",
+        game.id.group(),
+        game.id
+    );
     until("health names the remedy", || has_problem(&cell, &remedy));
     game.assert_stalled();
     let listed = admin(&cell, leader, "accept-damage --all");

@@ -72,7 +72,7 @@ impl Rpc for ReadResults {
         let (view, own) = (node.membership.view(), node.info.cell);
         if view.heir_of(self.cell) != own || !view.knows_its_inheritance(&self.heirs) {
             return Err(Error::unavailable(format_args!(
-                "cell {own} has yet to hear that it is an heir"
+                "cell {own} has not taken over the retired cell yet"
             )));
         }
         let archive = &node.host()?.archive;
