@@ -61,7 +61,7 @@ pub struct Options {
     /// Which edge bots dial first
     #[arg(long, value_enum, default_value_t = Edges::Leader)]
     edges: Edges,
-    /// With `--edges local` or `nearest`, at least this share of the players dial their leader's machine all the
+    /// With `--edges local`, `nearest` or `home`, at least this share of the players dial their leader's machine all the
     /// same, and keep a standby
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=100))]
     roaming_percent: u32,

@@ -42,6 +42,11 @@ impl Session {
         }
     }
 
+    /// Ignores every request to move. The session still leaves an edge that fails.
+    pub fn stay(&mut self) {
+        self.stays = true;
+    }
+
     /// Lets go of every saved state. If the room wants one of them, it asks another player.
     pub fn forget_states(&mut self) {
         self.saved_states = SavedStates::default();

@@ -153,6 +153,7 @@ pub struct Session {
     /// The most turns that a world has played which was given up.
     played_before: TurnNumber,
     held: bool,
+    stays: bool,
     welcomes: u32,
     rejections: u8,
     /// How many connections in a row have sent a turn that breaks the hash chain.
@@ -210,6 +211,7 @@ impl Session {
             caught_up: false,
             played_before: 0,
             held: false,
+            stays: false,
             welcomes: 0,
             rejections: 0,
             chain_breaks: 0,

@@ -159,6 +159,7 @@ impl Session {
             ServerMessage::Pong { token: PROBE_TOKEN } => self.route.probe_answered(now, conn),
             ServerMessage::Alive if welcomed => self.decline_if_slow(now),
             ServerMessage::Alive | ServerMessage::Pong { .. } => {}
+            ServerMessage::Move { .. } | ServerMessage::Home { .. } if self.stays => {}
             ServerMessage::Move { mut edges } => {
                 self.config.keep_reachable(&mut edges);
                 self.standby.learn(&edges);

@@ -78,16 +78,21 @@ impl Bot {
             resync: false,
             trace: recorder.is_some(),
         };
-        let begins_at_home = context.assignment.edges == Edges::Nearest
-            && !context.placement.roams(match_plan.key.slot);
+        let begins_at_home = matches!(context.assignment.edges, Edges::Nearest | Edges::Home)
+            && (seat.is_none() || !context.placement.roams(match_plan.key.slot))
+            && context.is_in_own_cell(id);
         let roams = seat.is_some() && config.standby && pass.edges.len() > 1 && !begins_at_home;
         let mut timings = Timings::new(&match_plan, id, seat, adversary.is_none(), roams);
         timings.predicts = context.plan.workload.matches[match_plan.population].predict
             && seat.is_some()
             && adversary.is_none();
+        let mut session = Session::new(now, pass, config);
+        if begins_at_home && context.assignment.edges == Edges::Home {
+            session.stay();
+        }
         Bot {
             sockets: Sockets::new(token),
-            session: Session::new(now, pass, config),
+            session,
             sender: seat.map(|seat| InputSender::new(&match_plan, seat, incarnation, context)),
             screen: timings.predicts.then(Box::default),
             timings,

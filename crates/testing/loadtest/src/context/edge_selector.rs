@@ -3,7 +3,9 @@
 use crate::api::{self, Api};
 use anyhow::Context;
 use ironfield_protocol::api::Pass;
-use ironfield_protocol::{EdgeAddress, EdgeOrder, NodeId, NodeInfo, keep_neighbours_apart};
+use ironfield_protocol::{
+    EdgeAddress, EdgeOrder, MatchId, NodeId, NodeInfo, keep_neighbours_apart,
+};
 use ironfield_server_membership::machines::apart_in_a_trial;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -19,7 +21,7 @@ pub enum Edges {
     Leader,
     /// Any gateway that has a machine of its own, and never a host.
     Gateways,
-    /// The host on the bot's own machine, and no other. The two stall and fail together, and a bot
+    /// The host on the bot's own machine, and no other unless that host names one. The two stall and fail together, and a bot
     /// that moved away during a brief stall would then cost its machine a packet across the network
     /// every turn. Roaming players dial their leader all the same, and a spectator of another cell's
     /// match follows its pass.
@@ -27,6 +29,8 @@ pub enum Edges {
     /// Like `local`, but a bot also knows the cell's other edges. It keeps a standby there, and is
     /// free to move.
     Nearest,
+    /// Like `nearest`, but a bot leaves its own machine's edge only if that fails, and not because it is asked to.
+    Home,
 }
 
 pub struct EdgeSelector {
@@ -47,14 +51,18 @@ impl EdgeSelector {
         Ok(EdgeSelector { edges, own, nodes: apart_in_a_trial(nodes), edge_threads })
     }
 
+    pub fn is_in_own_cell(&self, id: MatchId) -> bool {
+        id.cell() == self.own.cell
+    }
+
     /// Puts the chosen edge first. The fallbacks are shuffled as the API shuffles them, so that the
     /// clients of a dead edge spread evenly over the other edges' threads. Recorded players each
     /// get an order of their own, so that the history compares what different edges sent.
     pub fn select(&self, mut pass: Pass, is_recorded: bool, roams: bool) -> Pass {
-        let is_in_own_cell = pass.match_id.cell() == self.own.cell;
+        let is_in_own_cell = self.is_in_own_cell(pass.match_id);
         let wanted = match self.edges {
-            Edges::Local | Edges::Nearest if !is_in_own_cell => return pass,
-            Edges::Local | Edges::Nearest if roams => Edges::Leader,
+            Edges::Local | Edges::Nearest | Edges::Home if !is_in_own_cell => return pass,
+            Edges::Local | Edges::Nearest | Edges::Home if roams => Edges::Leader,
             edges => edges,
         };
         let order = match pass.seat {
@@ -87,7 +95,7 @@ impl EdgeSelector {
                 });
                 edges.first()
             }
-            Edges::Local | Edges::Nearest => Some(&self.own.edge),
+            Edges::Local | Edges::Nearest | Edges::Home => Some(&self.own.edge),
         };
         if let Some(first) = first.cloned() {
             edges.retain(|edge| edge.node != first.node);
@@ -107,7 +115,7 @@ impl EdgeSelector {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use ironfield_protocol::{CellId, GroupId, MatchId, Seat};
+    use ironfield_protocol::{CellId, GroupId, Seat};
 
     fn host(id: u32) -> NodeInfo {
         let edge = EdgeAddress { node: NodeId(id), udp: Some("a".into()), ..Default::default() };

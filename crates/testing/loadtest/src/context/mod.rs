@@ -115,6 +115,10 @@ impl ShardContext {
         !match_plan.misbehaviours.is_empty() || self.visited.contains(&match_plan.key.slot)
     }
 
+    pub fn is_in_own_cell(&self, id: MatchId) -> bool {
+        self.edge_selector.is_in_own_cell(id)
+    }
+
     pub fn is_sampled(&self, key: MatchKey) -> bool {
         self.placement.is_sampled(key)
     }
