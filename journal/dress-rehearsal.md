@@ -20,3 +20,8 @@ One machine cannot answer these, since nobody steals its time and its packets co
 - The report without the rule is always published beside it, with the share of seconds that were set aside.
 
 We rejected setting aside whole machines, which would hide most of a run, and using the bots' own lag, which our own overload raises too.
+
+## A second question, written before the second trial
+
+In the first trial, shunning moved a third of the bots and the cells filled up. Is that the cause of the late turns, and does it help if an edge
+waits for lasting starvation before it sends its clients away? Cells are independent, so 20 cells of five take three treatments in turn, for two minutes.
