@@ -14,6 +14,10 @@ use std::time::Duration;
 const EVERY: Duration = Duration::from_millis(10);
 const LATE_AFTER: Duration = Duration::from_millis(2);
 
+/// A node is slow from this lateness on, which one that loses a third of its time reaches in about a second.
+/// Once it is shunned, half as much will do.
+pub const SLOW_FROM: u32 = 24;
+
 /// One stall, or one step of the clock, makes no more beats late than this.
 const LATE_AT_ONCE_MAX: u32 = 4;
 

@@ -89,6 +89,21 @@ fn two_starved_machines_of_eight_are_both_left() {
     assert!(tally.get(LATEST) <= 250 && tally.get(NOTICEABLE) <= 100, "{tally}");
 }
 
+/// Each edge begins with 48 players.
+#[test]
+fn after_one_verdict_only_lasting_starvation_moves_another_edges_clients() {
+    let away = |lasts| {
+        let mut cell = cell(5, 20, 0);
+        cell.heal_at = ms(ONSET + 17_000);
+        cell.faults = vec![starve(ONSET, 45, 1, 2000), starve(ONSET + 8000, 45, 2, lasts)];
+        let tally = play(&cell);
+        assert_eq!(tally.get(VERDICTS), 2);
+        tally.get(AWAY)
+    };
+    let (brief, lasting) = (away(2000), away(8000));
+    assert!(brief < 60 && lasting > 70, "{brief} and {lasting}");
+}
+
 #[test]
 fn a_starved_gateway_loses_its_clients_and_no_host_its_groups() {
     let mut cell = Scenario { edges: vec![3, 4, 5], ..cell(3, 35, 0) };

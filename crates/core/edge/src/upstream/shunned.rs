@@ -10,7 +10,9 @@ use crate::upstream::slow_path::ASK_AGAIN_AFTER;
 use crate::upstream::verdicts::SHUNNED;
 use crate::{ConnId, Edge};
 use ironfield_protocol::beat::Beats;
+use ironfield_protocol::beat::SLOW_FROM;
 use ironfield_protocol::{NodeId, Time};
+use std::ops::Range;
 use std::time::Duration;
 
 /// A verdict counts for this long after a host has last repeated it.
@@ -25,6 +27,13 @@ const FIRST_ROUND_AFTER: Duration = Duration::from_millis(200);
 
 /// A machine that has hardly any time may take this much longer to tell its last player.
 const SLOWEST_MOVE: Duration = Duration::from_secs(2);
+
+/// A cell is *restless* in this span after a verdict. A crowded hypervisor mostly takes a second or two, from one
+/// machine after another, and moving a crowd for each costs more than it saves (journal/dress-rehearsal.md).
+const RESTLESS_AFTER: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(300);
+
+/// In a restless cell, a shunned edge sends its clients away only once it has stayed late for this long.
+const PROOF: Duration = Duration::from_secs(3);
 
 impl Edge {
     /// Says that the driver has nothing to do before `until`, so that only a later wake-up makes a beat late.
@@ -43,9 +52,17 @@ impl Edge {
         let it = &mut self.shunned;
         if is_own && now >= std::mem::replace(&mut it.own_until, now + VERDICT_LASTS) {
             (it.round_began, it.is_first_round, it.next_conn) = (now + FIRST_ROUND_AFTER, true, 0);
+            it.awaits_proof = it.began.values().any(|&at| RESTLESS_AFTER.contains(&(now - at)));
+            if it.awaits_proof {
+                it.round_began = now + PROOF;
+            }
         }
+        it.began.retain(|_, &mut at| now - at < RESTLESS_AFTER.end);
         it.until.retain(|_, &mut until| now < until);
         for &node in nodes {
+            if !self.shunned.until.contains_key(&node) {
+                self.shunned.began.insert(node, now);
+            }
             if self.shunned.until.insert(node, now + VERDICT_LASTS).is_none() && !is_own {
                 self.advice.note_suspect(now, node);
                 self.push_for_longer(now, node, SLOWEST_MOVE);
@@ -60,6 +77,13 @@ impl Edge {
             return;
         }
         let it = &mut self.shunned;
+        if it.awaits_proof && u32::from(self.beats.latest().lateness) < SLOW_FROM {
+            it.round_began = now + PROOF;
+        }
+        it.awaits_proof &= now < it.round_began;
+        if it.awaits_proof {
+            return;
+        }
         let is_better = |edge: &&OtherEdge| edge.is_serving && !it.includes(now, edge.address.node);
         let edges = Vec::from_iter(self.alternatives.members.iter().filter(is_better).cloned());
         let elapsed = (now - it.round_began).min(ROUND);

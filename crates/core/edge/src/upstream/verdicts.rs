@@ -15,6 +15,10 @@ pub struct Verdicts {
     /// The standbys wait for the second round, because a slow machine's players need all the time that it has.
     pub is_first_round: bool,
     pub next_conn: usize,
+    /// When each node's latest verdict began.
+    pub began: BTreeMap<NodeId, Time>,
+    /// Whether this edge keeps its clients in spite of its verdict, until it has been late for long enough.
+    pub awaits_proof: bool,
 }
 
 impl Verdicts {

@@ -6,18 +6,14 @@
 //! its replicas and its votes, and leads where no other host can, so a wrong verdict costs only time.
 
 use crate::ids::EdgeId;
-use ironfield_protocol::beat::Beats;
+use ironfield_protocol::beat::{Beats, SLOW_FROM};
 use ironfield_protocol::{NodeId, Time};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-/// A node is slow from this lateness on, which one that loses a third of its time reaches in about a second.
-/// Once it is shunned, half as much will do.
-const SLOW_FROM: u32 = 24;
-
-/// It must also be this many times as late as the median of its peers. In a cell that is late throughout, nothing is gained by a move.
+/// A slow node must also be this many times as late as the median of its peers. In a cell that is late throughout, nothing is gained by a move.
 const TIMES_AS_LATE: u32 = 3;
 
 /// No verdict may be expected to make the peers' threads busier than this, in percent.
