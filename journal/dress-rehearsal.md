@@ -25,3 +25,7 @@ We rejected setting aside whole machines, which would hide most of a run, and us
 
 In the first trial, shunning moved a third of the bots and the cells filled up. Is that the cause of the late turns, and does it help if an edge
 waits for lasting starvation before it sends its clients away? Cells are independent, so 20 cells of five take three treatments in turn, for two minutes.
+
+## The third question, written before the rehearsal itself
+
+With the edge's new patience, the live copies in the store and all the faults, what do free bots see, and does the procedure work? A second run on the same machines, whose bots ignore requests to move, is the control.
