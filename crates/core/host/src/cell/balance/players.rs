@@ -51,7 +51,7 @@ impl PlayerBalance {
         let (mut orders, span) = (Orders::new(), now - self.counted_at);
         if !is_steady {
             self.wait(now);
-        } else if span >= MEASURED_FOR {
+        } else if now > self.waits_until && span >= MEASURED_FOR {
             let mut kinds = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
             for (&edge, &(node, count, _)) in &self.reports {
                 let turns = count.saturating_sub(self.counts[&edge]).min(u32::MAX.into());

@@ -141,3 +141,19 @@ fn players_stay_if_they_are_few_or_nearly_even_or_an_edge_has_lately_gone() {
         |second| [(1, 9000), (2, 0), (3, 0)][..if second < 55 { 3 } else { 2 }].to_vec();
     assert!(orders(with_a_loss, 130).first().is_some_and(|it| it.0 >= 115));
 }
+
+#[test]
+fn players_wait_a_minute_after_trouble_that_no_edge_has_felt() {
+    let mut balance = players::PlayerBalance::default();
+    let has_orders = |&second: &u64| {
+        let now = Time::ZERO + Duration::from_secs(second);
+        balance.on_report(now, EdgeId(1), NodeId(1), 9000 * second);
+        balance.on_report(now, EdgeId(2), NodeId(2), 0);
+        if (20..=40).contains(&second) {
+            balance.wait(now);
+            return false;
+        }
+        !balance.review(now, |_| (), 500).is_empty()
+    };
+    assert_eq!((0..200).find(has_orders), Some(100));
+}
