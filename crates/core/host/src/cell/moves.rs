@@ -19,7 +19,7 @@ pub struct LedGroup {
     /// What its live matches cost, in turns a second to one seat.
     pub work: u64,
     pub voters: Vec<NodeId>,
-    /// The voter that leads whenever it can.
+    /// The voter that leads it, or is about to.
     pub leader: NodeId,
     pub moving: Option<Move>,
     /// Whether it would begin a move now.

@@ -10,6 +10,7 @@ use crate::leader::handover::preferred_leader;
 use crate::leader::state::Leading;
 use crate::raft::members::{Change, REPLICAS};
 use crate::wire::PeerMessage;
+use ironfield_protocol::NodeId;
 use ironfield_protocol::format::Needs;
 use std::ops::ControlFlow;
 use std::time::Duration;
@@ -30,19 +31,25 @@ pub(super) fn work_of(hosted: &Hosted) -> u64 {
 
 impl Leading<'_> {
     pub fn describe(&self) -> LedGroup {
-        let (voters, me) = (&self.consensus.members.voters, self.cx.me());
+        let voters = &self.consensus.members.voters;
         LedGroup {
             id: self.consensus.group,
             work: self.leader.maintenance.work,
             voters: voters.clone(),
-            leader: preferred_leader(voters, &self.cx.cell).unwrap_or(me),
+            leader: self.next_leader(),
             moving: self.leader.maintenance.moving,
             is_movable: self.is_movable(),
             heirs: voters.iter().copied().filter(|&host| self.would_return_to(host)).collect(),
         }
     }
 
-    /// Whether the group is whole, is led from its home, and has nothing else under way.
+    /// The group's home if it is about to be handed there. Otherwise it stays here, perhaps for good.
+    fn next_leader(&self) -> NodeId {
+        let home = preferred_leader(&self.consensus.members.voters, &self.cx.cell);
+        home.filter(|&it| self.would_return_to(it)).unwrap_or(self.cx.me())
+    }
+
+    /// Whether the group is whole, is to stay with this leader, and has nothing else under way.
     fn is_movable(&self) -> bool {
         let (members, maintenance) = (&self.consensus.members, &self.leader.maintenance);
         members.voters.len() == REPLICAS
@@ -50,7 +57,7 @@ impl Leading<'_> {
             && members.leaving.is_none()
             && !self.consensus.is_changing_members()
             && self.consensus.stragglers(self.cx).next().is_none()
-            && preferred_leader(&members.voters, &self.cx.cell) == Some(self.cx.me())
+            && self.next_leader() == self.cx.me()
             && maintenance.moving.is_none()
             && maintenance.slow_learners.is_empty()
             && self.leader.rooms_on_hold() == 0
