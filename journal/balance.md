@@ -2,3 +2,63 @@
 
 **The problem.** Three hosts with 600 long matches got three more. A minute later those held nothing, yet `cell_busy_ratio` had halved, from 0.14 to 0.07.
 A host that came back blank after its replacement stayed empty, while the other host of its zone held all 600. Only new matches evened that out.
+
+## Who decides
+
+The options were weighed by reasoning. Only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Each leader moves its own groups, as CockroachDB's do | All see the same empty host, and overshoot. It takes random delays or reservations to stop that |
+| The key group keeps a plan | It would need a new record, for something that can be worked out again in a second |
+| **The lowest host asks, and then orders, once a second** | The plan is a pure function of one round of answers. Leaders check each order, so the planner is trusted with nothing |
+
+## What is measured
+
+A match's work is its turns a second, times its seats and its turns' size. An edge's is the turns that it wrote to players in 10 s.
+Processor time was not taken. It cannot be divided among groups, it falls for each turn as a thread fills, and one virtual machine spends 1.5 times as much as another on the same players.
+Moves that chased it would not come to rest. Admission does go by processor time, and by the busiest node's, since that one runs short first.
+
+Replicas and leaders are evened out separately, and each move lowers a sum of squares. Moves begin at a gap of 15% of the mean, and end at 5%.
+Two hosts of one zone share no group, so a leader may have to go by way of a third host.
+
+## How things move
+
+- **A replica** moves as a lost one is replaced. Its learner counts neither as recovering nor against `health`, or a new host would be unready for as long as it fills.
+- **A leader** needs another order of succession, or the group would go back to its old home. Promoting a host that is a voter already puts it last, so the log needed no new entry.
+- **A player** cannot be sent `Move`. The SDK would go to its standby, wherever that is, and return home 20 s later. The new message `Home` changes where home is, and the return does the rest.
+  Older clients stay. In 3 of 24 simulated runs with faults, an edge ended with only such players, at up to 1.5 times the mean.
+
+A group has four voters for two commits, and in a cell of three zones two of those share one. [That zone's failure then stops it](../docs/known-issues.md#zone-fails-during-a-move).
+Joint consensus would close the gap. It was not built, because the model checker does not cover its quorums.
+
+## Results
+
+Each figure is **one run**, on a machine that other work kept at a load of 40 to 90.
+
+| Scene | Before | After |
+|---|---|---|
+| Three hosts with 600 matches get three more: rooms held a minute later | 600 and 0 | 300 on each |
+| One of six comes back blank: rooms held a minute later | 0, beside 600 | 299 to 301 on each |
+
+| `scripts/elastic grow` | Busiest over mean: rooms, players' turns, processor | Moves: replicas, leaders, players | Later moves | Command p99 | Smooth | Violations |
+|---|---|---|---|---|---|---|
+| 610 matches, 3,104 players | 1.17, 1.01, 1.03 | 35, 14, 1,482 | 0 | 110.8 ms | 1.0 | 0 |
+ROW2
+
+Rooms are not work: a group of large matches counts for several others.
+
+Three of six hosts with 1 GB each were decommissioned at once in 11 s. With all six on one busy disk, two runs broke promises 94 and 60 times, with gaps of up to 471 ms. With their data in memory
+none broke, and the longest gap was 144 ms. A decommission copies all its groups at once, and is not paced as these moves are.
+
+## What failed on the way
+
+All were found in the simulator.
+
+- **Most moves were abandoned.** A learner's copy made its host count as recovering, and nothing moves while a host recovers. The planner's word that the replica was only moving in could
+  arrive after the leader's first message. The leader now says so itself.
+- **Handovers to a new home often timed out,** and cost 130 ms. Raft lets no replica stand for election while it has a change of members to apply. The leader now waits 500 ms,
+  and the latest turn of a whole growth is under 30 ms late on fast links and disks.
+- **Players overshot by 7%,** and some were sent back a minute later. The count of turns was up to a second older than the time that it was divided by.
+- **Players moved just after a fault,** while others were still going home, because a measurement from before the fault counted as complete.
+- **One host led 1.6 times its share.** Groups counted for their home, even when that was behind a slow link and was never handed them.

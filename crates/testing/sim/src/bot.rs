@@ -210,6 +210,11 @@ impl Bot {
         self.session.edge().is_some_and(|edge| edge != self.pass.edges[0].node)
     }
 
+    /// Its edge if it is a player, and whether that can give it a new home.
+    pub fn seat_at(&self) -> Option<(ironfield_protocol::NodeId, bool)> {
+        self.pass.seat.and(self.session.edge()).map(|edge| (edge, self.older.is_none()))
+    }
+
     pub fn on_packet(&mut self, socket: Socket, packet: Packet, world: &mut World) {
         let now = world.events.now;
         if let Some(cache) = &mut self.cache {

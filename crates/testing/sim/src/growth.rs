@@ -2,10 +2,11 @@
 //!
 //! The load is judged from the replicas' logs and the edges' counts, by a measure that is not the hosts' own.
 
-use crate::bot::Behaviour;
+use crate::bot::{Behaviour, Bot};
 use crate::disk::Damage;
 use crate::event_queue::ms;
 use crate::fault::{Fault, Planned, Target};
+use crate::machine::{machine_of, node};
 use crate::scenario::{FaultMode, MatchPlan, Scenario, pick};
 use crate::sim::Sim;
 use fastrand::Rng;
@@ -163,8 +164,7 @@ impl Sim<'_> {
                     u64::from(host.core.group_size(replica.group).map_or(0, |it| it.seat_turns));
                 (holds, leads) = (holds + work, leads + work * u64::from(replica.leads));
                 let voters = replica.log.possible_members().voters;
-                let zones =
-                    voters.iter().map(|&it| crate::machine::machine_of(it) % scenario.zones);
+                let zones = voters.iter().map(|&it| machine_of(it) % scenario.zones);
                 let is_spread =
                     voters.len() == 3 && BTreeSet::from_iter(zones).len() == scenario.zones;
                 oracle
@@ -172,7 +172,13 @@ impl Sim<'_> {
             }
             held.push(holds);
             led.push(leads);
-            sent.push(edge.core.stats().player_turns - self.moves.turns[&at]);
+            // Players of version 2 cannot be given a new home, so an edge that has no others is not judged.
+            let seats = self.bots.iter().filter_map(Bot::seat_at).filter(|it| it.0 == node(at));
+            let is_stuck = seats.map(|it| it.1).max() == Some(false);
+            oracle.tally.add("edges with only older players", is_stuck.into());
+            sent.extend(
+                (!is_stuck).then(|| edge.core.stats().player_turns - self.moves.turns[&at]),
+            );
         }
         for (what, loads) in [
             ("percent of the mean at most, of replicas", held),
