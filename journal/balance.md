@@ -44,9 +44,9 @@ Each figure is **one run**, on a machine that other work kept at a load of 40 to
 | `scripts/elastic grow` | Busiest over mean: rooms, players' turns, processor | Moves: replicas, leaders, players | Later moves | Command p99 | Smooth | Violations |
 |---|---|---|---|---|---|---|
 | 610 matches, 3,104 players | 1.17, 1.01, 1.03 | 35, 14, 1,482 | 0 | 110.8 ms | 1.0 | 0 |
-ROW2
+| 1,220 matches, 6,348 players | 1.10, 1.01, 1.05 | 67, 25, 2,818 | 0 | 111.6 ms | 1.0 | 0 |
 
-Rooms are not work: a group of large matches counts for several others.
+Rooms are not work: a group of large matches counts for several others. A first run of the larger size measured nothing, since its one thread of bots ran 37 s late.
 
 Three of six hosts with 1 GB each were decommissioned at once in 11 s. With all six on one busy disk, two runs broke promises 94 and 60 times, with gaps of up to 471 ms. With their data in memory
 none broke, and the longest gap was 144 ms. A decommission copies all its groups at once, and is not paced as these moves are.
