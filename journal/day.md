@@ -33,3 +33,18 @@ All had their data in memory, and no distance between regions.
 
 Only 90% and 79% of player-minutes were smooth in those two. Some players waited 0.5 s when the zone died, where a standby should take less, and we did not find out why.
 The history checker sees every match of 200 of the 2,100 slots. The bots check the turns of all.
+
+## Machines that are replaced
+
+The day now goes on for seven minutes. The lost cell is given up, a machine of each cell dies and is removed for its silence, and a zone is destroyed and replaced ([dead-machines](dead-machines.md)).
+Six hundred long matches were added, since short ones even the load out by themselves. The script had stopped working unnoticed: it waited for `health` before the `init` that `health` now asks for.
+
+This longer day has not run on quiet cores. All three runs used a test build, on 32 cores with a load average of 60 to 110.
+
+| Load | Bots ran late by | Outcome |
+|---|---|---|
+| 20%, before balancing and live copies | 2.3 s | Both replacements worked. P8, P10 and P13 broke, and nodes were shunned 6 times |
+| 70%, before live copies | 49 s | Starved, and nearly every claim failed. No match was cut off. The busiest host had up to 2.9 times the mean of players, 1.6 of leaders and 1.2 of replicas |
+| 15% | 2.3 s | Both replacements worked, and the feed had all 16 of the lost cell's long matches as cut off. P8, P10 and P13 broke, and nodes were shunned 11 times. Cells this small are not balanced |
+
+The feeds had more results than the bots had played in the first and the last run, probably from creates that the bots had given up on. That was not traced.
