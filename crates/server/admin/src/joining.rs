@@ -25,6 +25,8 @@ impl Rpc for Join {
         let mut members = Vec::from_iter(node.own_members().iter().map(|it| it.id));
         let recorded = node.host()?.core.recorded_hosts();
         members.extend(recorded.ok_or_else(|| Error::unavailable("this host is starting"))?);
+        let retention = node.host()?.archive.retention_to_inherit().await.map_err(failed)?;
+        let retention_ms = retention.map(|it| it.as_millis() as u64);
         let kind = if self.is_host { Kind::Host } else { Kind::Gateway };
         let id = node.host()?.archive.store().claim_id(kind, &members).await.map_err(failed)?;
         let id = id.ok_or_else(|| {
@@ -34,6 +36,6 @@ impl Rpc for Join {
         })?;
         tracing::info!(%id, "a new node has been given its id");
         let region = node.membership.view().region_setting.clone();
-        Ok(Joined { id, cell: node.info.cell, region, ..node.cell_settings.clone() })
+        Ok(Joined { id, cell: node.info.cell, region, retention_ms, ..node.cell_settings.clone() })
     }
 }

@@ -75,7 +75,7 @@ pub struct HostConfig {
     pub replace_after: Duration,
     /// How long a host may be silent before the cell removes it.
     pub remove_after: Duration,
-    /// The archive, retention and etcd that a node which joins is told of.
+    /// The archive and etcd that a node which joins is told of.
     pub cell_settings: Joined,
     /// How long an ended match stays on its replicas.
     pub linger: Duration,

@@ -335,7 +335,6 @@ fn start_host(
     let core = ironfield_server_host::start(config, move |job| drop(jobs.blocking_send(job)))?;
     let cell_settings = Joined {
         archive: place.into(),
-        retention_ms: host.retention_days.map(|it| it.as_millis() as u64),
         etcd: node.etcd.iter().map(ToString::to_string).collect(),
         ..Joined::default()
     };

@@ -3,7 +3,7 @@
 use crate::archive::HASTY;
 use crate::decommission::{assert_they_play, matches_on};
 use crate::lab::{Lab, text, until};
-use ironfield_protocol::api::{Cluster, MatchStatus, NodeStatus};
+use ironfield_protocol::api::{Cluster, Joined, MatchStatus, NodeStatus};
 use ironfield_protocol::{MatchId, NodeId};
 use std::collections::BTreeSet;
 
@@ -67,6 +67,23 @@ fn nodes_that_join_at_once_get_ids_of_their_own_and_keep_them() {
     lab.run_ok(4, "admin decommission self");
     lab.await_error(4, "has been removed");
     lab.await_members(1, 7);
+}
+
+#[test]
+fn a_new_host_is_given_the_cells_longest_retention_whichever_host_it_asks() {
+    for (longest, days) in [("--retention-days 2", Some(2)), ("", None)] {
+        let lab = Lab::new(false).with_hosts(["--retention-days 1", "--retention-days 1", longest]);
+        until("host 3 has checked in", || {
+            let files = std::fs::read_dir(lab.store.objects().join("cells/0/hosts")).ok()?;
+            files.flatten().find(|it| it.file_name().to_string_lossy().starts_with("3."))
+        });
+        let body = br#"{"is_host": true}"#;
+        let joined: Joined = until("it gives an id", || {
+            let answer = lab.api(1).try_send("POST /v1/nodes/join", None, body.into());
+            answer.filter(|it| it.status != 503).map(|it| it.json())
+        });
+        assert_eq!(joined.retention_ms, days.map(|it| it * 86_400_000));
+    }
 }
 
 #[test]
