@@ -16,6 +16,9 @@ The options below were weighed on paper, and only the chosen ones were built.
 A timer in one host would count that host's own partition as another's silence. So each host reports how long it has not heard each other. Two must say the whole wait, and none that has heard it may say less.
 A host that never heard it has no say, or a cell that keeps growing would remove nobody. A host of format 3 reports nothing, which reads as "just heard".
 
+We first took it that whatever `decommission` accepts is safe for the cell to do. But an operator knows that a host has stopped. Two hosts that were cut off one after the other
+had parted, then met and made matches, and the rest removed both. So the cell removes no host while another is silent too, unless that one's loss is accepted or it has been emptied.
+
 The wait is 15 minutes, because a server's reboot can take ten. Replicas are rebuilt after one, so the wait costs no safety.
 A removed host that returns stops, and says to empty its disk. It could have emptied that itself, but it cannot tell this removal from an operator's, which a reboot must not undo.
 
@@ -31,6 +34,8 @@ An id must be unique in the cluster, since an edge knows other cells' hosts by t
 | **The next number of a sequence in the store, by `If-None-Match`** | Chosen. Every cell has a store, and has tried that condition out |
 
 The sequence goes round 100 ids for hosts, which bounds the register. Taking the lowest free id would bound it better, but would give a dead host's id away at once, while a cloud's late event may still name it.
+
+A new host was first given the retention of whichever host answered. One host's mistake could then spread, and the removal of the last host with the right setting deleted replays. It now gets the longest.
 
 ## The word that a machine is destroyed
 

@@ -32,6 +32,7 @@ impl Inquiry {
     /// Whether the cell should decommission the host by itself.
     ///
     /// That takes all that its removal will, so a host that is still needed stays a full member, and can return.
+    /// An operator who removes a host knows that it has stopped. The cell does not, so it also needs the host to be alone.
     pub fn is_abandoned(&self, patience: Duration) -> bool {
         let views = || self.evidence.views_of(self.id);
         let is_long = |it: &HostView| it.silent_for >= patience;
@@ -41,6 +42,7 @@ impl Inquiry {
             && views().filter(|it| is_long(it)).count() >= WITNESSES_OF_SILENCE
             && self.evidence.cores().any(|(_, core)| core.ready)
             && self.would_three_stay()
+            && !self.case().may_have_company()
             && self.objection().is_none()
     }
 

@@ -119,6 +119,13 @@ impl RemovalCase<'_> {
             || is_founded && !self.is_seen(self.host, |it| it.has_run)
     }
 
+    /// Whether the host may be playing on with another that is silent too. Two that are cut off together make groups by
+    /// themselves, whatever they had parted from before.
+    pub fn may_have_company(&self) -> bool {
+        let is_out = |&it: &NodeId| self.is_seen(it, |it| it.lost) || self.is_vacated(it);
+        !self.silent().iter().all(is_out)
+    }
+
     /// Whether every other host that answered has the command to decommission it.
     pub fn is_requested(&self) -> bool {
         self.all_others_say(|core| core.departures.requested.contains(&self.host))

@@ -6,7 +6,7 @@ use crate::host::Disk;
 use crate::world::{self, Cell, HOSTS, Outcome, World, ms};
 use crate::{simulate, sweep};
 use futures_util::future::join_all;
-use ironfield_protocol::api::{Cluster, Joined};
+use ironfield_protocol::api::{Cluster, Created, Joined};
 use ironfield_protocol::{GroupId, NodeId};
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
@@ -278,5 +278,43 @@ fn a_crowd_that_joins_at_once_through_every_host_gets_no_id_twice() {
         world.lock().is_stormy = false;
         assert!((80..=100).contains(&ids.len()), "{}", ids.len());
         assert_eq!(BTreeSet::from_iter(&ids).len(), ids.len());
+    });
+}
+
+/// Cuts hosts 1 and 2 off, the second once the cell does without the first, and has the two make a match. The partition
+/// heals long after the cell's patience has run out.
+fn play_apart(meanwhile: impl AsyncFnOnce(&World)) {
+    simulate(0, async {
+        let cell = Cell { remove_after: ms(60_000), ..Cell::default() };
+        let (world, _keys) = world::start(Handle::current(), cell).await;
+        make_matches(&world).await;
+        for count in 1..=2 {
+            world.cut_off(HOSTS[..count].iter().copied().collect());
+            sleep(ms(25_000)).await;
+        }
+        let made = ask_host(&world, HOSTS[0], "POST /v1/matches", None, json!({})).await;
+        let line = format!("GET /v1/matches/{}", made.json::<Created>().unwrap().status.id);
+        meanwhile(&world).await;
+        sleep(ms(90_000)).await;
+        world.cut_off([].into());
+        sleep(ms(30_000)).await;
+        assert!(world.lock().hosts.contains_key(&HOSTS[1]), "its last copy was removed");
+        assert_eq!(ask_host(&world, HOSTS[4], &line, None, Value::Null).await.status, 200);
+        assert_eq!(world.finish().violation, None);
+    });
+}
+
+#[test]
+fn two_hosts_that_are_cut_off_in_turn_keep_the_matches_that_they_make_together() {
+    play_apart(async |_| ());
+}
+
+#[test]
+#[should_panic(expected = "its last copy was removed")]
+fn a_host_that_is_cut_off_keeps_the_matches_that_it_made_with_one_that_is_then_destroyed() {
+    play_apart(async |world| {
+        destroy(world, &[HOSTS[0]]);
+        let line = format!("POST /v1/nodes/{}/destroyed", HOSTS[0]);
+        assert_eq!(ask_host(world, HOSTS[4], &line, None, Value::Null).await.status, 200);
     });
 }
