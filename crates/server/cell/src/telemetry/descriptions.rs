@@ -269,7 +269,7 @@ const GAUGES: &[Description] = &[
     ("ironfield_cell_rooms", "Rooms in the cell"),
     (
         "ironfield_cell_spectators_ratio",
-        "The share of its edges' time for spectators that the cell has promised. Passes stop at 1, and at 0.5 for other cells' matches",
+        "The share of the cell's capacity for spectators that is in use or reserved by passes. Passes stop at 1, and at 0.5 for other cells' matches",
     ),
     (
         "ironfield_cell_busy_ratio",
