@@ -1,5 +1,6 @@
 //! The jobs of a shard's matchmaker, and what it remembers between them.
 
+use super::job_queue::JobQueue;
 use crate::api::ApiError;
 use crate::plan::{MatchKey, MatchPlan, Spectator};
 use ironfield_protocol::{Link, MatchId, StateHash, Time, TurnNumber};
@@ -36,6 +37,31 @@ pub struct Attempt {
 impl Attempt {
     pub fn first(job: Job) -> Attempt {
         Attempt { job, since: Time::NEVER, failures: 0 }
+    }
+}
+
+/// The jobs that are waiting. Spectators have a queue of their own, with its own threads: behind a backlog of
+/// creates they would wait for the load tester, and that wait would count as the servers'.
+pub struct Jobs {
+    pub queues: [JobQueue<Attempt>; 2],
+}
+
+impl Jobs {
+    pub fn new() -> Jobs {
+        Jobs { queues: [JobQueue::new(), JobQueue::new()] }
+    }
+
+    pub fn post(&self, due: Time, attempt: Attempt) {
+        let is_for_a_spectator = matches!(attempt.job, Job::Prepare(_) | Job::Watch(_));
+        self.queues[usize::from(is_for_a_spectator)].post(due, attempt);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.queues.iter().all(JobQueue::is_idle)
+    }
+
+    pub fn close(&self) {
+        self.queues.iter().for_each(JobQueue::close);
     }
 }
 

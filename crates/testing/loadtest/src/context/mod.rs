@@ -12,6 +12,7 @@ pub use assignment::{Assignment, Ramp};
 pub use bot_spec::{BotSpec, Visit};
 pub use edge_selector::Edges;
 pub use job::{Attempt, Finished, Job, RetryReason, Sampled};
+pub use job_queue::JobQueue;
 pub use progress::Status;
 
 use crate::api::Api;
@@ -24,8 +25,7 @@ use crate::tally::Tally;
 use crossbeam_channel::{Receiver, Sender};
 use edge_selector::EdgeSelector;
 use ironfield_protocol::MatchId;
-use job::KnownMatches;
-use job_queue::JobQueue;
+use job::{Jobs, KnownMatches};
 use progress::Progress;
 use rustc_hash::FxHashSet;
 use std::sync::Mutex;
@@ -45,7 +45,7 @@ pub struct ShardContext {
     pub placement: Placement,
     /// The spectators that this shard runs.
     pub spectators: Vec<Spectator>,
-    pub jobs: JobQueue<Attempt>,
+    pub jobs: Jobs,
     pub known_matches: Mutex<KnownMatches>,
     /// What the matchmaker's threads measured. Each thread of bots keeps a tally of its own.
     pub tally: Mutex<Tally>,
@@ -80,7 +80,7 @@ impl ShardContext {
             tally: Mutex::new(Tally::new(plan.slots.len())),
             inboxes: (0..assignment.threads).map(|_| crossbeam_channel::unbounded()).collect(),
             progress: Progress::default(),
-            jobs: JobQueue::new(),
+            jobs: Jobs::new(),
             known_matches: Mutex::default(),
             admitted: AtomicUsize::new(0),
             closed: AtomicBool::new(false),

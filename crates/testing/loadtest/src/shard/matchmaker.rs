@@ -10,7 +10,7 @@ use super::{anywhere, replays};
 use crate::bot;
 use crate::clock::{self, seconds};
 use crate::context::{
-    Assignment, Attempt, BotSpec, Finished, Job, RetryReason, Sampled, ShardContext, Visit,
+    Assignment, Attempt, BotSpec, Finished, Job, JobQueue, RetryReason, Sampled, ShardContext, Visit,
 };
 use crate::history::Line;
 use crate::plan::{MatchKey, MatchPlan, Spectator};
@@ -109,8 +109,8 @@ pub fn end_sampled_matches(context: &ShardContext) {
         .for_each(|(key, it)| context.post(Job::End(*key, it.id)));
 }
 
-pub fn serve(context: &ShardContext) {
-    context.jobs.serve(|Attempt { job, since, failures }| {
+pub fn serve(context: &ShardContext, queue: &JobQueue<Attempt>) {
+    queue.serve(|Attempt { job, since, failures }| {
         let since = since.min(clock::now());
         let outcome = match job {
             Job::Enter(key) => enter(context, key, since, failures),

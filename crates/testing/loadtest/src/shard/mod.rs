@@ -14,7 +14,7 @@ use crate::{bot, lock, monitor};
 use anyhow::Result;
 use std::time::Duration;
 
-/// The size of the matchmaker's pool. Each call waits for a majority's disks, so many are made at
+/// How many threads serve each of the matchmaker's queues. Each call waits for a majority's disks, so many are made at
 /// once and the threads mostly sleep.
 const MATCHMAKER_THREADS: usize = 32;
 /// How long the shard waits for the replays of sampled matches after the last bot has given up.
@@ -41,8 +41,10 @@ pub fn run(context: &ShardContext, history: WriterThread) -> Result<Tally> {
             .into_iter()
             .map(|bot_thread| thread().spawn_scoped(scope, || bot_thread.run()));
         let bot_threads = bot_threads.collect::<Result<Vec<_>, _>>()?;
-        for _ in 0..MATCHMAKER_THREADS {
-            scope.spawn(|| matchmaker::serve(context));
+        for queue in &context.jobs.queues {
+            for _ in 0..MATCHMAKER_THREADS {
+                scope.spawn(|| matchmaker::serve(context, queue));
+            }
         }
         tally.bot_cpu_s = supervise(context);
         context.close();
