@@ -10,7 +10,8 @@ use super::{anywhere, replays};
 use crate::bot;
 use crate::clock::{self, seconds};
 use crate::context::{
-    Assignment, Attempt, BotSpec, Finished, Job, JobQueue, RetryReason, Sampled, ShardContext, Visit,
+    Assignment, Attempt, BotSpec, Finished, Job, JobQueue, RetryReason, Sampled, ShardContext,
+    Visit,
 };
 use crate::history::Line;
 use crate::plan::{MatchKey, MatchPlan, Spectator};
