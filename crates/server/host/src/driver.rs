@@ -209,10 +209,13 @@ impl Driver {
     }
 
     fn wait(&mut self, events: &mut Events) {
-        let is_idle =
-            self.helpers.inbox.is_empty() && self.listings.is_empty() && self.census.is_none();
+        let is_idle = self.helpers.inbox.is_empty() && self.census.is_none();
         let deadline = match is_idle {
-            true => self.core.next_deadline().min(self.peer_connections.deadline()),
+            true => self
+                .core
+                .next_deadline()
+                .min(self.peer_connections.deadline())
+                .min(self.listings.deadline()),
             false => Time::ZERO,
         };
         self.core.sleep(clock::now(), deadline);
@@ -320,7 +323,7 @@ impl Driver {
             };
             self.core.handle(now, input);
         }
-        if !self.listings.is_empty() {
+        if now >= self.listings.deadline() {
             self.take_surveys(now);
         }
         ControlFlow::Continue(())
@@ -328,14 +331,21 @@ impl Driver {
 
     /// Works on surveys until their slice is over, or until a listing or a search has its answer.
     fn take_surveys(&mut self, now: Time) {
-        let began = clock::thread_processor_time();
+        let (began, mut glance) = (clock::thread_processor_time(), None);
+        for (call, caller) in self.listings.take_lists(now) {
+            let steps = self.core.scan(&call, &mut glance).expect("it is a listing");
+            self.listings.go_on_later(Box::new(steps), caller);
+        }
+        if glance.is_some() {
+            self.listings.rest(now, clock::thread_processor_time() - began);
+        }
         while clock::thread_processor_time() - began < SURVEY_SLICE
             && let Some((survey, caller)) = self.listings.pop()
         {
             let mut steps = match survey {
                 Survey::Begun(steps) => steps,
                 Survey::Asked(call) => {
-                    let Some(steps) = self.core.scan(&call) else {
+                    let Some(steps) = self.core.scan(&call, &mut None) else {
                         self.take_call(now, *call, caller);
                         continue;
                     };

@@ -6,7 +6,16 @@
 
 use crate::mailbox::Caller;
 use ironfield_core_host::{Call, Host, Reply};
+use ironfield_protocol::Time;
 use std::collections::VecDeque;
+use std::time::Duration;
+
+/// The most listings that begin together, and share one walk over the rooms.
+const LISTS_TOGETHER_MAX: usize = 32;
+
+/// The next ones wait this many times as long as those took to begin. The thread has a high priority, so a crowd of
+/// spectators who look their matches up would otherwise take a whole core from the edges.
+const REST_FACTOR: u32 = 7;
 
 /// Takes the next step of a [`Host::scan`].
 pub type Steps = Box<dyn FnMut(&mut Host) -> Option<Reply> + Send>;
@@ -18,6 +27,9 @@ pub enum Survey {
 
 #[derive(Default)]
 pub struct Listings {
+    /// The listings that have not begun.
+    lists: VecDeque<(Call, Caller)>,
+    lists_due: Time,
     scans: VecDeque<(Survey, Caller)>,
     /// Those that take one step. They have every other turn, since `health` cannot wait for a crowd of scans.
     reads: VecDeque<(Survey, Caller)>,
@@ -28,12 +40,27 @@ impl Listings {
     /// Keeps a call if it is a survey, and otherwise gives it back.
     pub fn set_aside(&mut self, call: Call, caller: Caller) -> Option<(Call, Caller)> {
         let queue = match call {
-            Call::List { .. } | Call::Search(..) => &mut self.scans,
+            Call::List { .. } => {
+                self.lists.push_back((call, caller));
+                return None;
+            }
+            Call::Search(..) => &mut self.scans,
             Call::Overview | Call::Timeline(..) => &mut self.reads,
             _ => return Some((call, caller)),
         };
         queue.push_back((Survey::Asked(Box::new(call)), caller));
         None
+    }
+
+    /// Takes the listings that should begin now, and whose callers are still waiting.
+    pub fn take_lists(&mut self, now: Time) -> Vec<(Call, Caller)> {
+        let due = std::iter::from_fn(|| self.lists.pop_front_if(|_| now >= self.lists_due));
+        due.filter(|(_, caller)| !caller.reply.is_closed()).take(LISTS_TOGETHER_MAX).collect()
+    }
+
+    /// Notes how much processor time it `took` to begin them.
+    pub fn rest(&mut self, now: Time, took: Duration) {
+        self.lists_due = now + took * (1 + REST_FACTOR);
     }
 
     pub fn go_on_later(&mut self, steps: Steps, caller: Caller) {
@@ -49,8 +76,15 @@ impl Listings {
         all.find(|(_, caller)| !caller.reply.is_closed())
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.scans.is_empty() && self.reads.is_empty()
+    /// When there is next something to do.
+    pub fn deadline(&self) -> Time {
+        if !self.scans.is_empty() || !self.reads.is_empty() {
+            Time::ZERO
+        } else if self.lists.is_empty() {
+            Time::NEVER
+        } else {
+            self.lists_due
+        }
     }
 }
 
@@ -65,6 +99,22 @@ fn listings_whose_callers_have_gone_hold_up_no_other_call() {
     assert!((0..400).all(|_| !ask(list(1000)).0));
     assert!(ask(Call::Place).0);
     let _still_waiting = ask(list(1));
-    assert!(matches!(listings.pop(), Some((Survey::Asked(call), _)) if *call == list(1)));
-    assert!(listings.is_empty());
+    assert!(matches!(&listings.take_lists(Time::ZERO)[..], [(call, _)] if *call == list(1)));
+    assert_eq!(listings.deadline(), Time::NEVER);
+}
+
+#[test]
+fn a_crowd_of_listings_begins_in_batches_that_take_an_eighth_of_the_thread() {
+    let (mut listings, mut answers) = (Listings::default(), Vec::new());
+    for _ in 0..40 {
+        let (reply, answer) = tokio::sync::oneshot::channel();
+        let call = Call::List { after: None, search: "final".into(), phase: None, limit: 1 };
+        assert!(listings.set_aside(call, Caller { reply, _slot: Box::new(()) }).is_none());
+        answers.push(answer);
+    }
+    let at = |ms| Time::ZERO + Duration::from_millis(ms);
+    assert_eq!(listings.take_lists(at(0)).len(), 32);
+    listings.rest(at(0), Duration::from_millis(5));
+    assert_eq!((listings.take_lists(at(39)).len(), listings.deadline()), (0, at(40)));
+    assert_eq!(listings.take_lists(at(40)).len(), 8);
 }
