@@ -17,7 +17,9 @@ mod world;
 use clients::{ask, passes_health};
 use ironfield_protocol::api::Created;
 use serde_json::json;
+use std::cell::Cell;
 use std::ops::Range;
+use std::sync::Once;
 
 fn seeds() -> Range<u64> {
     seeds_or(0..8)
@@ -33,7 +35,24 @@ fn simulate<T>(seed: u64, story: impl Future<Output = T>) -> T {
     fastrand::seed(seed);
     ironfield_server_archive::allow_blocking();
     let mut runtime = tokio::runtime::Builder::new_current_thread();
-    runtime.enable_time().start_paused(true).build().unwrap().block_on(story)
+    watch_for_panics();
+    let outcome = runtime.enable_time().start_paused(true).build().unwrap().block_on(story);
+    assert!(!HAS_PANICKED.take(), "a task has panicked in seed {seed}");
+    outcome
+}
+
+thread_local!(static HAS_PANICKED: Cell<bool> = const { Cell::new(false) });
+
+/// The runtime swallows the panic of a task that nobody waits for.
+fn watch_for_panics() {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| {
+        let print = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            HAS_PANICKED.set(true);
+            print(panic);
+        }));
+    });
 }
 
 /// Plays each seed, and checks that together they have met with all of the `expected`.
