@@ -21,9 +21,11 @@ use ironfield_server_rpc::{Error, Result, Rpc};
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 use std::time::Duration;
+use tokio::time::timeout;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+const STORE_PATIENCE: Duration = Duration::from_secs(15);
 
 fn etcd_failed(error: anyhow::Error) -> Error {
     Error::caused_by("recording that in etcd", error)
@@ -342,14 +344,52 @@ pub async fn retire(node: &Admin, cell: CellId, accepts_loss: bool, as_of: u64) 
     if draft.record.retired {
         return Err(nothing_changed(format_args!("cell {cell} is already retired")));
     }
-    if !accepts_loss {
-        ensure_nothing_is_lost(node, cell, &draft.record.stage).await?;
+    match accepts_loss {
+        true => ensure_no_better_heir(node, cell).await?,
+        false => ensure_nothing_is_lost(node, cell, &draft.record.stage).await?,
     }
     (draft.record.retired, draft.record.heir) = (true, Some(node.info.cell));
     draft.record.contacts.clear();
     draft.save().await.map_err(etcd_failed)?;
     tracing::warn!(%cell, accepts_loss, "an operator has retired a cell");
     Ok(())
+}
+
+/// Only a cell that shares the lost one's store can rescue its matches. That store may be lost too, so only the word of
+/// such a cell refuses this one.
+async fn ensure_no_better_heir(node: &Admin, lost: CellId) -> Result<()> {
+    let ask = async |cell| {
+        timeout(STORE_PATIENCE, node.call_cell(cell, &SharesStore(lost))).await.ok()?.ok()
+    };
+    if ask(node.info.cell).await != Some(false) {
+        return Ok(());
+    }
+    let mut others = node.membership.view().cells();
+    others.retain(|&cell| cell != lost);
+    let answers = join_all(others.iter().copied().map(ask)).await;
+    match others.into_iter().zip(answers).find(|it| it.1 == Some(true)) {
+        Some((sharer, _)) => Err(nothing_changed(format_args!(
+            "cell {} does not share the archive of cell {lost}, so it could not rescue its matches; \
+             ask a node of cell {sharer}, which does",
+            node.info.cell
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// Asks a host whether that cell has used its store.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SharesStore(CellId);
+
+impl Rpc for SharesStore {
+    const NAME: &str = "shares-store";
+    const SINCE: Format = Format(4);
+    type Server = Admin;
+    type Response = bool;
+
+    async fn handle(self, node: &Admin) -> Result<bool> {
+        node.host()?.archive.store().is_marked_by(self.0).await.map_err(failed)
+    }
 }
 
 async fn ensure_nothing_is_lost(node: &Admin, cell: CellId, stage: &Stage) -> Result<()> {

@@ -128,6 +128,7 @@ fn rpcs() -> Vec<Route> {
         route::<matches::results::read::ReadResults>(),
         route::<admin::retirement::ConfirmEmpty>(),
         route::<admin::retirement::CouldInherit>(),
+        route::<admin::retirement::SharesStore>(),
         route::<matches::timeline::ReadTimeline>(),
         route::<cell::health::report::GetReport>(),
         route::<cell::health::CheckHealth>(),

@@ -13,6 +13,7 @@ use super::shared_check::SharedCheck;
 use crate::{Lookup, Name, Result, layout};
 use anyhow::{anyhow, ensure};
 use futures_util::future::try_join_all;
+use ironfield_protocol::CellId;
 use serde::{Deserialize, Serialize};
 use std::sync::{Mutex, MutexGuard};
 use tokio::sync::Notify;
@@ -148,6 +149,10 @@ impl Store {
             self.record_access.lock().unwrap().on_mark_read();
         }
         Ok(mark.map(|it| String::from_utf8_lossy(&it).into()))
+    }
+
+    pub async fn is_marked_by(&self, cell: CellId) -> Result<bool> {
+        self.has(layout::mark_path(cell)).await
     }
 
     /// Marks a store, and fails if it has a mark.

@@ -179,6 +179,19 @@ fn a_retry_whose_key_outlives_its_matchs_cell_gets_the_match() {
 }
 
 #[test]
+fn a_lost_cell_is_not_given_to_a_cell_with_another_store_while_one_shares_its_own() {
+    let (mut lab, _etcd, ports) = league(&[""; 2]);
+    let elsewhere = format!("--archive={}/other", lab.store.url());
+    start_cell(&mut lab, 3, ports[0], &elsewhere);
+    [11, 31].into_iter().for_each(|id| await_cells(&lab, id, 3));
+    lab.await_members(31, 3);
+    (21..=23).for_each(|id| lab.kill(id));
+    let output = lab.run(31, "admin retire-cell 2 --accept-loss");
+    assert!(!output.status.success() && text(&output).contains("ask a node of cell 1"));
+    lab.run_ok(11, "admin retire-cell 2 --accept-loss");
+}
+
+#[test]
 fn an_heir_that_lacks_a_host_seeks_no_leader_for_an_inherited_match() {
     let (mut lab, _etcd, _) = league(&[""; 2]);
     let id = lab.api(21).create("k", json!({ "cell": 2 })).status.id;
