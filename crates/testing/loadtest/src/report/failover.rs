@@ -212,7 +212,19 @@ pub fn judge(
     }
     let evidence =
         Evidence { results, clients, counts, lag: results.lag(), impacts, dependants, hits };
-    (0..evidence.impacts.len()).map(|index| judge_one(index, &evidence)).collect()
+    // Each injected fault looks at every client, and a large run has a million.
+    let indices = Vec::from_iter(0..evidence.impacts.len());
+    let (evidence, threads) =
+        (&evidence, std::thread::available_parallelism().map_or(1, usize::from));
+    let judge_together = |indices: &[usize]| -> Vec<_> {
+        std::thread::scope(|scope| {
+            let judges =
+                indices.iter().map(|&index| scope.spawn(move || judge_one(index, evidence)));
+            let judges = Vec::from_iter(judges).into_iter();
+            judges.map(|it| it.join().expect("a panic has been reported already")).collect()
+        })
+    };
+    indices.chunks(threads).flat_map(judge_together).collect()
 }
 
 fn judge_one(index: usize, evidence: &Evidence) -> FaultMetrics {
