@@ -43,7 +43,7 @@ If cells already hold keys of creates that named them, the search went on for an
 
 ## The run on 100
 
-[docs/league.md](../docs/league.md) has the figures. Starting the machines took 90 s, copying the build and checking every cell 24 s, and fetching the results 9 s.
+[The tables below](#the-three-runs-on-100) have the figures. Starting the machines took 90 s, copying the build and checking every cell 24 s, and fetching the results 9 s.
 
 At 0098ee34 the command p99 was 168 ms, so the run on 1,000 has to wait. The median machine was 45% busy: 17% for the host, 10% for the bots, and the rest for the tunnel, the kernel and the witness.
 The hypervisor stole up to 55% for tens of seconds, on some machines before the load began. It did so in pieces too short for the rule. Of 293,485 late turns, 212,095 came beside such a machine and
@@ -125,7 +125,7 @@ so they answer the same questions at half the size, early enough to mend what br
 
 ## The run on 500
 
-[docs/league.md](../docs/league.md) has the figures. It took 975 s and 273 core-hours: 364 s to start the machines, 86 to copy the build and check every cell, 150 to seat the players, 300 measured,
+[The tables below](#the-figures-of-the-runs-on-500-and-on-100) have the figures. It took 975 s and 273 core-hours: 364 s to start the machines, 86 to copy the build and check every cell, 150 to seat the players, 300 measured,
 and 70 to fetch the results. Merging them took 23 s. Nothing was done by hand but fetching two large records again.
 
 - **Our fear of slow first packets was wrong,** at this size. The join p99 is that of 100 machines. Every host knew all 100 cells within 7 s of its start, and had made its first keyed create within 10.
@@ -134,6 +134,64 @@ and 70 to fetch the results. Merging them took 23 s. Nothing was done by hand bu
 - Machine 453 lost 66 to 85% of its time for six seconds. Its own bots ran 2.5 s late, and the rule counts them as players who waited for a failover.
   The other four machines of its cell saw gaps of 865 ms, where a dead host costs 200. A host that is nearly dead is thus worse than a dead one.
 - `return_gap_max_ms` is 1,639, but that gap was on machine 299, which was starved, and far from the machine that was returning.
+
+### The figures of the runs on 500 and on 100
+
+Small virtual machines also stall by themselves. So a [rule](../deploy/league/README.md#witnesses), fixed beforehand, counts it as a fault when a machine stood still for over 100 ms, or a path was silent for over 200 ms.
+Each run has a report without the rule and one under it. If a hypervisor took a machine's time in shorter pieces, both reports count the late turns against Ironfield. The rule was extended to such machines only after these runs. Times are in milliseconds.
+
+| | [500 machines](../benchmark-results/500-two-core-machines.json) ([rule](../benchmark-results/500-two-core-machines-under-the-rule.json)) | [100 machines](../benchmark-results/100-two-core-machines-run-3.json) ([rule](../benchmark-results/100-two-core-machines-run-3-under-the-rule.json)) |
+|---|---|---|
+| Commit | 3ab95a5c | e87e2c4b |
+| Seconds measured, and those after the last spectator joined | 300, 180 | 300, 180 |
+| Matches | 150,000 | 30,000 |
+| Players and spectators counted | 740,855 and 93,847 | 146,543 and 18,801 |
+| Players who dialled their leader's machine and kept a standby | 10.2% | 10.2% |
+| Inputs, all delivered | 499 million | 97.6 million |
+| Command p99 (bound 130) | **130.8** | **157** |
+| Failover gap in the worst injected fault: p99 (aim 300), longest (bound 2,000) | 240, 242 | **519**, 519 |
+| The same under the rule | **2,448, 2,530** | **519**, 519 |
+| Join p99 (bound 2,000) | 226 | 229 |
+| Failed joins and dropped clients | 0 | 0 |
+| Keyed creates that named no cell: made, p99, failed or duplicated | 32,009, 246, 0 | 6,269, 210, 0 |
+| Smooth player-minutes | 95.2% | 92.6% |
+| Longest wait in the worst match | 2,530 | 587 |
+| Elections that no injected fault explains | 269 | 26 |
+| Faults that nobody injected: all, and in the measured time | 65, 12 | 2, 0 |
+| Promises broken without the rule | **P12 5 times** | **P10 twice, P12 5 times** |
+| Promises broken under the rule | **P12 5 times, P8 2,336 times** | **The same** |
+
+P8, P10 and P12 bound how late a turn may come. The breaches of P8 are 441 players of one machine, counted in up to six faults that overlap. For six seconds, two thirds or more of its time was stolen,
+and its bots themselves ran 2.5 s late. The cell's other players waited up to 867 ms.
+
+| One machine: the median, and the worst | Among 500 | Among 100 |
+|---|---|---|
+| Command p99 | 121, **1,088** | 123, **287** |
+| Cores used by its server | 0.31, 0.45 | 0.30, 0.40 |
+| Cores used by its bots | 0.18, 0.27 | 0.17, 0.24 |
+| Busy, as it saw itself | 43%, 62% | 42%, 57% |
+| Time stolen by its hypervisor | 5%, 42% | 5%, 38% |
+| Its server's memory, MB | 229, 359 | 241, 334 |
+
+A machine's latency followed the time that it lost. `deploy/league/starve` [reproduces that](thousand-machines.md#the-run-on-100) on one machine.
+
+| Seconds in which a fifth or more was stolen | Machines among 500 | Their command p99: median, worst |
+|---|---|---|
+| Under 15 | 236 | 119, 161 |
+| 15 to 44 | 167 | 122, 220 |
+| 45 or more | 91 | 174, 1,088 |
+
+### Their set-up
+
+Each machine ran one host with one edge thread, and about 1,700 bots, each with its own socket and simulation. Cells had five hosts. Clients used UDP, and servers
+encrypted everything between them. A spectator of another cell's match used the edges of its pass. The machines' network is a tunnel that runs on their own cores and carries packets
+of up to 60,000 bytes. Their processors differ in speed by up to a factor of two. One machine had six more cores for etcd, and these faults came in turn, each in another cell:
+
+1. One machine lost power, and its host came back after 25 s.
+2. One was frozen for 20 s.
+3. One was silently cut off for 25 s.
+4. etcd was stopped for good.
+5. 1% of the machines lost power at once and for good, no two in a cell.
 
 ### A starved host that avoids leading: built, and taken back
 
