@@ -42,7 +42,7 @@ The first four rows had about 50 machines each, two at a time, and 100 s. Their 
 | Five, and bots that know only their own edge | 10% | 47% | 874 | 1,728, 773 |
 | Five, and no standbys | 12% | 66% | 464 | 683, 590 |
 
-- **Cells stay at five.** In cells of eight a host sent 1,500 packets a second to its peers instead of 950, and used 0.53 cores instead of 0.41. The machines were 90% busy or stolen, so full that hardly any could be shunned.
+- **Cells stay at five.** In cells of eight a host sent 1,500 packets a second to its peers instead of 950, and used 0.53 cores instead of 0.41. The machines were 90% busy or stolen, though few of their bots had moved.
 - **Wrong guess: neighbours share a hypervisor.** In three earlier runs, the correlation between the stolen time of machines up to four places apart was between -0.13 and 0.07. `order` spreads them all the same, since that is free.
 - **Wrong guess: a bot that knows one edge stays there.** A shunned edge names the others in its `Move`. So `--edges local` was no control, and `--edges home` was added.
 - **Verdicts are common, and mostly about nothing that lasts.** A cell gave one about every 30 s. Of 1,826 spells in which a fifth was stolen, 940 lasted one second, and 143 over ten.
@@ -110,9 +110,9 @@ A commit took 7.7 ms on average, so replication is not where the time goes. Of 7
 |---|---|---|---|
 | The bots ran late themselves | 81% | One thread plays 1,700 bots, and gets what the hypervisor, the tunnel and the host leave | Only by being cheaper, or by moving fewer of them across the tunnel |
 | Beside a starved machine | 10% | A cell can shun two of five, and a group with two starved replicas waits | No, in a cell that has several |
-| A silent path | 4.1% | A witness's packets were held for over 200 ms. The tunnel is an ordinary process on the same full cores | No |
+| A silent path | 4.1% | A witness's packets were held for over 200 ms. The likely cause is that the tunnel shares the same full cores | No |
 | A core stood still | 1.7% | The hypervisor took it for over 100 ms | It is a failover |
-| Beside a full machine | 1.7% | It had taken a shunned machine's clients | By moving fewer |
+| Beside a full machine | 1.7% | It had probably taken a shunned machine's clients | By moving fewer |
 | A slow sync | 1.2% | The witness's own sync was slow too | No |
 | Unexplained | 0.2% | | |
 
