@@ -13,9 +13,14 @@ serviceAccountAnnotations: {}
 # By default it is the machine's external address, or its internal one if it has none.
 clientAddress: ""
 
+# Whether players reach only gateways, so that no pass names a machine that holds replicas. Turn it on for the internet.
+# It is off only because each cell then needs two gateways or more, which are machines of their own.
+privateHosts: false
+
 # Each cell, under its number. With `gatewaysMax`, the gateways scale by their processor time, from `gateways` up.
-# A cell may have `settings` and a `nodeSelector` of its own. With no cell listed there is cell 0, with these defaults:
-#   "0": {hosts: 3, gateways: 0}
+# A cell may have an `image`, `settings` and a `nodeSelector` of its own. Without `hosts` it begins with three, and then keeps
+# the number that you scale it to. With no cell listed there is cell 0.
+#   "0": {hosts: 6, gateways: 3}
 cells: {}
 
 # Any settings that `ironfield gateway --help` lists, for every node. Several cells need `etcd: ["https://…"]`.
@@ -30,6 +35,9 @@ host:
   # Any settings that `ironfield host --help` lists, such as `archive: s3://bucket/prefix`.
   # Without that one, the chart runs `ironfield store`.
   settings: {}
+  # Whether a host's data lasts only as long as its pod. A pod whose machine has died can then move, which one with a local
+  # volume cannot. It is off because deleting most of a cell's pods at once would then lose their live matches.
+  ephemeral: false
   storage: 100Gi
   storageClassName: ""
   resources:
@@ -39,6 +47,8 @@ host:
 
 # The store of the cells that have no `archive` setting. Its volume has the only copy of their replays and results.
 store:
+  # Turn this on if the hosts, which use their machines' network, cannot reach that of pods.
+  hostNetwork: false
   storage: 100Gi
   storageClassName: ""
   resources:

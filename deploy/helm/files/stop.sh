@@ -1,6 +1,7 @@
 #!/bin/sh
 # shellcheck disable=SC2154
 # Holds a pod back until its cell can do without it. Only its StatefulSet shows whether it will return.
+: >/scratch/stopping
 while :; do
     case $(kubernetes "/apis/apps/v1/namespaces/$NAMESPACE/statefulsets/${POD_NAME%-*}" -o /scratch/set.json -w '%{http_code}') in
         200) break ;;

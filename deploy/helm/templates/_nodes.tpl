@@ -15,6 +15,8 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{- $isHost := eq .role "host" }}
 {{- $forHosts := list "--archive" "--avoid-leading" "--balance-after-s" "--cohort-seats" "--compact-every-s" "--disband-after-s" "--disk-reserve-mib" "--failure-timeout-ms" "--linger-s" "--no-balancing" "--peer-address" "--periodic-uploads" "--record-due-within-s" "--remove-after-s" "--replace-after-s" "--retention-days" "--rooms-max" "--rooms-per-group" "--sync-batch-us" }}
 {{- $name := printf "%s-%s-%s" $release.Name .number .role }}
+{{- $image := .cell.image | default $values.image | quote }}
+{{- $takesClients := not (and $isHost $values.privateHosts) }}
 {{- $labels := include "ironfield.labels" .root | fromYaml | merge (dict "app.kubernetes.io/component" .role "ironfield/cell" .number) | toJson }}
 {{- $confined := dict "allowPrivilegeEscalation" false "readOnlyRootFilesystem" true "capabilities" (dict "drop" (list "ALL")) | toJson }}
 ---
@@ -26,7 +28,8 @@ metadata:
 spec:
   serviceName: {{ $release.Name }}-nodes
   {{- if $isHost }}
-  replicas: {{ .cell.hosts | default 3 }}
+  {{- /* Without `hosts`, an upgrade keeps the number that `kubectl scale` or an autoscaler has set. */}}
+  replicas: {{ .cell.hosts | default (lookup "apps/v1" "StatefulSet" $release.Namespace $name | dig "spec" "replicas" 3) }}
   {{- else if not .cell.gatewaysMax }}
   replicas: {{ .cell.gateways | default 0 }}
   {{- end }}
@@ -62,16 +65,18 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: ironfield
-          image: {{ quote $values.image }}
+          image: {{ $image }}
           command: {{ include "ironfield.script" (dict "root" .root "name" "start") }}
           args:
             - --cell={{ .number }}
             - --machine=$(NODE_NAME)
             - --advertise=$(HOST_IP)
             - --api=$(HOST_IP):7000
+            {{- if $takesClients }}
             - --tls=0.0.0.0:7002
             - --udp=0.0.0.0:7002
             - --websocket=0.0.0.0:7003
+            {{- end }}
             - --keys=/etc/ironfield/keys
             - --data=/var/lib/ironfield/data
             - --log-format=json
@@ -119,9 +124,11 @@ spec:
             {{- if $isHost }}
             - {name: peer, containerPort: 7001}
             {{- end }}
+            {{- if $takesClients }}
             - {name: tls, containerPort: 7002}
             - {name: udp, containerPort: 7002, protocol: UDP}
             - {name: websocket, containerPort: 7003}
+            {{- end }}
           # There is no liveness probe: killing a slow host could cost its groups their majority.
           readinessProbe:
             httpGet: {path: /readyz, port: 7000, scheme: HTTPS}
@@ -142,7 +149,7 @@ spec:
             {{- end }}
       initContainers:
         - name: prepare
-          image: {{ quote $values.image }}
+          image: {{ $image }}
           command: {{ include "ironfield.script" (dict "root" .root "name" "prepare") }}
           env: *environment
           securityContext: {{ $confined }}
@@ -154,10 +161,11 @@ spec:
         {{- if $isHost }}
         # The restart marker must be in memory, and outlive the pod but not a reboot.
         - {name: marker, hostPath: {path: /dev/shm, type: Directory}}
-        {{- else }}
+        {{- end }}
+        {{- if or (not $isHost) $own.ephemeral }}
         - {name: data, emptyDir: {}}
         {{- end }}
-  {{- if $isHost }}
+  {{- if and $isHost (not $own.ephemeral) }}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:

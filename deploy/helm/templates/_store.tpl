@@ -33,6 +33,7 @@ spec:
     metadata:
       labels: {{ $labels }}
     spec:
+      hostNetwork: {{ $own.hostNetwork | default false }}
       enableServiceLinks: false
       serviceAccountName: {{ .Release.Name }}
       automountServiceAccountToken: false

@@ -5,6 +5,9 @@
 {{- range $number, $cell := .Values.cells | default (dict "0" dict) }}
 {{- $settings := mergeOverwrite (dict) $.Values.settings $.Values.host.settings ($cell.settings | default dict) }}
 {{- $needsStore = or $needsStore (not (hasKey $settings "archive")) }}
+{{- if and $.Values.privateHosts (lt (int ($cell.gateways | default 0)) 2) }}
+{{- fail (printf "with `privateHosts`, players can reach only gateways: set `cells.%s.gateways` to 2 or more" $number) }}
+{{- end }}
 {{- range $role := list "host" "gateway" }}
 {{- include "ironfield.nodes" (dict "root" $ "number" $number "cell" $cell "role" $role) }}
 {{- end }}
