@@ -79,3 +79,7 @@ The one wrong verdict against the servers had a plain cause. An edge and a leade
 Both now keep the first turn of that spell too, and count it only if it began before the stall ended.
 
 The simulator's check of blame now fails every run, and not only sweeps.
+
+Fresh seeds then found one more, seed 9050 of `--mix growth`. With a failure timeout of 60 ms, a leader suspected an edge for a moment, and blamed it for a lossy line's stall 0.8 s later.
+Counting a silence for only a quarter of a second after its end left another case in the same seed. A silence that is too brief to stall anybody is now forgotten.
+Why sound edges are suspected about once in 3 s in that run was not traced.

@@ -11,7 +11,7 @@ import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar
 
 BOTS_PLAY_S = 270
 WAIT_S = 400
@@ -38,7 +38,7 @@ def until(what: str, holds: Callable[[], object]) -> None:
 class Service(socketserver.BaseRequestHandler):
     """Passes each connection to a ready pod, as kube-proxy would."""
 
-    ready: dict[str, str] = {}
+    ready: ClassVar[dict[str, str]] = {}
 
     def handle(self) -> None:
         def copy(source: socket.socket, sink: socket.socket) -> None:
@@ -155,7 +155,8 @@ def play_through_scaling_an_upgrade_and_a_death() -> None:
         "--set cluster.transport=udp --set expect={} --shard 0/1 --hosts hosts --keys keys --out results "
         f"--start-at {int(time.time()) + 14} --ramp-s 11"
     )
-    bots = subprocess.Popen(line.split(), stdout=open("bots.log", "w"), stderr=subprocess.STDOUT)
+    with open("bots.log", "w") as log:
+        bots = subprocess.Popen(line.split(), stdout=log, stderr=log)
     time.sleep(15)
     run("kubectl scale statefulset league-0-host --replicas=6")
     await_cell("it has grown", six + gateways)
@@ -180,7 +181,8 @@ def play_through_scaling_an_upgrade_and_a_death() -> None:
     bots.wait()
     fault = f'kind = "power_loss"\nmachines = []\nnodes = [2]\nat_unix_s = {died_at}\n'
     Path("faults.toml").write_text(f"err_ms = 500\n[[fault]]\n{fault}")
-    subprocess.run("ironfield league merge results --faults faults.toml --out merged".split(), check=True)
+    merge = "ironfield league merge results --faults faults.toml --out merged"
+    subprocess.run(merge.split(), check=True)
 
 
 def rotate_keys() -> None:

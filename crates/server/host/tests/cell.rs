@@ -142,10 +142,12 @@ fn an_ended_match_is_offered_to_the_archive_until_it_is_stored() {
     until(|| (one.handle.stats().turns_saved > 30).then_some(()));
     let Reply::Status(ended) = one.call(Call::End(id)) else { panic!("not a status") };
 
-    drop(until(|| one.archive.try_recv().ok()));
-    let ArchiveJob::Store { replay, receipt, .. } = until(|| one.archive.try_recv().ok()) else {
-        panic!("not a match to store")
+    // The group's live copy is offered too.
+    let offer = || {
+        until(|| one.archive.try_recv().ok().filter(|it| matches!(it, ArchiveJob::Store { .. })))
     };
+    drop(offer());
+    let ArchiveJob::Store { replay, receipt, .. } = offer() else { unreachable!() };
     assert_eq!(one.handle.stats().matches_archived, 0);
     receipt.stored();
     until(|| (one.handle.stats().matches_archived == 1).then_some(()));

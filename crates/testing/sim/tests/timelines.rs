@@ -183,3 +183,11 @@ fn a_stall_does_not_outlast_a_handover_from_a_leader_whose_disk_hangs() {
     });
     assert!(tally.get("handovers in timelines") > 0, "{tally}");
 }
+
+/// The leader suspects an edge for a moment, and a lossy line stalls one of its players 0.8 s later.
+#[test]
+fn an_edge_that_was_silent_for_a_moment_is_not_blamed_for_a_stall() {
+    let scenario = ironfield_sim::Scenario::mixed(9050, "growth").unwrap();
+    let tally = ironfield_sim::run(&scenario).unwrap_or_else(|violation| panic!("{violation}"));
+    assert!(tally.get("stalls of unknown cause") > 0, "{tally}");
+}

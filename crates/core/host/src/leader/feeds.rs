@@ -233,12 +233,17 @@ impl Leading<'_> {
 
     /// Tells a room whether the edge of the seats that are held through this feed `is_heard`.
     pub fn note_edge(&mut self, feed: Feed, slot: Slot, is_heard: bool) {
-        if let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot) {
+        if let Some(Led { sequencer: Some(sequencer), subscribers, period, .. }) =
+            self.leader.led(slot)
+        {
             for (seat, place) in subscribers.places.iter_mut() {
                 if place.holder.is_some_and(|holder| holder.feed == feed) {
                     sequencer.note_edge(self.cx.now, seat, is_heard);
                     if !is_heard {
                         place.edge_faults.note(sequencer.turns_closed());
+                        place.silent_edge = Some(feed.edge);
+                    } else if place.silent_edge.take() == Some(feed.edge) {
+                        place.edge_faults.forget_if_brief(sequencer.turns_closed(), *period);
                     }
                 }
             }

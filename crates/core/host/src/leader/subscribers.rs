@@ -3,6 +3,7 @@
 use crate::context::Context;
 use crate::feeds::Feed;
 use crate::group::state::SavedTurn;
+use crate::ids::EdgeId;
 use crate::leader::absentees::Absentees;
 use crate::outbox::EdgeFrames;
 use ironfield_core_room::Room;
@@ -120,6 +121,8 @@ pub(super) struct Place {
     pub(super) lag_turns: u16,
     /// The turns at which its player's edge has lately fallen silent, or been missing a turn.
     pub(super) edge_faults: ironfield_protocol::smoothness::Spell,
+    /// The edge that last fell silent, which the player may have left since.
+    pub(super) silent_edge: Option<EdgeId>,
 }
 
 /// The client connection that holds a seat, and the feed that it is behind.
