@@ -32,6 +32,7 @@ A host writes 16 results at once, and a result began only when its group next as
 That is twice what 10,000 matches of ten minutes need, but a tournament's round ends all at once. We had taken the time for the store's.
 
 A write that succeeds now hands its place to a match that is waiting for its first try. Failures still wait for a review, so the backoff is as it was. Snapshots are offered the free place first, as they were.
+The feed then had all 1,300 after **752 ms,** in one run of the production build.
 
 ## Left as they are
 

@@ -26,6 +26,26 @@ The XDP runs on the old rig include 4.4 µs that ran on the bots' cores. Had tha
 A host that **collapsed** was 98% busy or more, and its API's thread took 5 to 8 µs where it usually takes 0.3. So it was still taking in players when the measured time began: 6,000 matches in 20 s may be more than three full cores can admit.
 A longer ramp was not tried. In one such profile the edge's sweep took 19% of its thread.
 
+## Searches
+
+`scripts/compare` later searched with the production build of 73b6b41e, for 8 s a run, with several runs side by side. Its time ran out during the third round. Each cell has the most matches a host that held, and the fewest that failed.
+`?` says that the bots were over 15 ms late in the run that failed.
+
+| | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| fd37aaa1, sockets | 1,041; 1,124 | 892; 964 | 892; not finished |
+| New, sockets | 1,011; 1,092 | 936; 1,011 | |
+| New, raw sender and XDP | 1,620; 1,750 | 1,794; 1,888 | |
+| fd37aaa1, TLS | 648; 685? | 600; 648 | 639; 681? |
+| New, TLS | 651; 703 | 651; 703? | 651; 703 |
+
+**The brackets above flattered us: sockets and TLS have gained nothing that a search can show.** One build's cost at one load varied by a fifth between runs, which is as much as the aim.
+
+**The collapse at 2,000 matches was the ramp.** In 20 s each core had to take in 100 matches a second. The API's thread then had 16% of the core, the replica thread 21%, and the host never finished. The sweep was not among the 45 largest symbols,
+and is 0.2% of a sound edge. With 45 s and huge pages, the same load ran on cores that were 78% busy, and missed the bound with a p99 of 134 ms. So a search now takes in 140 matches a second at most, which leaves fd37aaa1's ramp at 20 to 24 s.
+
+Hosts send each other 122 bytes for a match-turn when players follow their passes, in both builds. About 100 of them are the two followers' copies of the record. They were not cut.
+
 ## The guided build
 
 An earlier sitting had none of the other changes.
@@ -78,7 +98,7 @@ Three replica threads together take 13 µs for each match-turn with 15 edge thre
 The difference is mostly not the rooms. In one profile with 15 edge threads, `route`, the close and `apply` together were 19% of the replica thread, and two functions of the kernel's interrupts and wake-ups were 42%.
 Each cohort wakes every edge thread, and every edge thread has a connection to every host. Some of that 42% may be players' packets that the rig delivered on the same core, which we did not tell apart.
 
-So the design, which is **not built,** has two steps:
+[Room threads](room-threads.md) were built later. The design at the time, which is **not built,** had two steps:
 
 1. Let a cohort grow with its host's edge threads, which serve it in parallel. That divides the wake-ups, and needs a host to know how many of its players are on gateways.
 2. Run one replica and log thread for each five edge threads or so. As separate hosts, that works today: nine hosts brought each replica thread from 4.4 µs to 3.0, for a third more in all, at a load where fixed costs rule. That is 1.5 times and not 3, probably because every host still talks to every edge thread.

@@ -47,6 +47,24 @@ These are single runs on a quiet machine, of release builds, with the rig's inte
 
 The pool is not free. Half of its time is the kernel's, much of that because an idle thread of rayon's yields many times before it sleeps.
 
+## The result: 1.9 times by extrapolation, and no more matches shown
+
+`scripts/compare --rows host/raw` then ran the production build of 73b6b41e in turn with fd37aaa1. The last row is one more pair of runs. Other tenants took 2.5% of the machine's time.
+
+| Round | fd37aaa1: duels, replica thread busy, p99 in ms | New |
+|---|---|---|
+| 1 | 18,000, 74%, 112 | 18,000, **39%**, 112 |
+| 2 | 19,440, 73%, 111 | 30,000: collapsed |
+| 3 | 20,995, 84%, 119 | 27,777: collapsed |
+| Matches of five | 9,000, 67%, 111, broke P10 | 9,000, **35%**, 118 |
+
+The three replica threads took 3.3 µs a duel's turn and the pools 2.4, against 5.8. So the work is no dearer in all, and the leader's thread has half of it.
+
+**The new build's thread was never driven full.** In both larger runs the first host had lost every group, the servers' cores were 93 and 98% busy, and in one the bots were 3.5 s late. We do not know which came first.
+The likely story is the one below: the idle hosts shun the busy one, and every turn then crosses between hosts. fd37aaa1 has no shunning, and was not run at those loads. Nothing between 18,000 and 27,777 was tried.
+
+Three times would need the rest of the serial part to go too. With five seats, decoding and routing the edges' frames is about 15% of the thread, samples and timelines 7%, copying 5%, and its own share of the rooms a tenth.
+
 ## What failed
 
 **Cohorts of 10,000 seats, with one seat a match.** Such a cohort took over 4 ms to close, so the next one slipped, and matches lost 0.7% of their turns on a thread that was a third busy. The other two hosts, which were idle,

@@ -75,3 +75,36 @@ The API's thread took 12% of a core meanwhile, nearly half of what the edge got.
 2. **On a sound machine, threads wait for a core about as long as they run,** though the cores are 41% idle. The likely cause is that a cohort wakes the replica, the tunnel, the edge and the bots at one instant. Less work in each burst is what shortens that.
 3. **Admission must see a full machine,** as by the time that its threads wait for a core. This edge ran for only 27% of the time, and was full all the same.
 4. The disk is not in the way: a sync is 1.3 ms of a 5.5 ms commit.
+
+## Fewer wake-ups, and busy polling
+
+Five hosts with 300 matches each ran on one quiet machine, once for each row. The bots had other cores, and there was no tunnel. Times are µs a match-turn.
+
+| Ten cores for the five | Cores | The edge's and the replica's wait for a core | An edge's starts a second | Command p50, p99, ms |
+|---|---|---|---|---|
+| As it is | 87 | 12, 9 | 469 | 57.4, 106.8 |
+| An edge wakes each 14 ms and not each 7 | 82 | 10, 10 | 364 | 57.6, 107.6 |
+| Each 25 ms | 83 | 10, 9 | 328 | 57.6, 108.4 |
+| Threads poll for 300 µs before they sleep | 136 | 17, 20 | 378 | 57.8, 107.6 |
+
+With one core for each host, waking each 25 ms took 98 µs against 101, and polling for 100 µs took 110. **Neither is kept.** Polling costs time and lengthens the waits. Fewer wake-ups save at most 5%, which is within the noise, and would delay the inputs of players whose leader is elsewhere.
+
+The median of 57 ms did not move with the batch. So here the inputs' time in the edge's batches is not added to their wait: an edge reads them just before its own host closes turns.
+
+## A match-turn on a full core
+
+This is one profile of each path, of the production build of 73b6b41e, with each host on one core. Times are µs a match-turn, for all three hosts. The run on sockets missed its bound.
+
+| Part | Sockets, 950 matches | Raw sender and XDP, 1,700 |
+|---|---|---|
+| The kernel, for the edge's calls | 36 | 11 |
+| Soft interrupts | 23 | 2, and about 5 on the bots' cores |
+| Writes to the interrupt controller, mostly to reach the bots' cores | 12 | 10 |
+| The edge's code, its transport and its cipher | 12 | 13 |
+| The replica's code | 7 | 6 |
+| The log, and the kernel for the replica | 5 | 2 |
+| Wake-ups | 4 | 2 |
+| Segments, live copies and the API | 4 | 4 |
+| **All** | **103** | **50** |
+
+Our own code is about a fifth on sockets, so even without it they would carry only 1.3 times as much. Through XDP it is nearly half.
