@@ -3,7 +3,7 @@
 **The questions, written before the run.** Every figure for a full cell comes from one machine, whose paths are loopback and whose syncs are shared, or from
 machines that each ran their own bots. One machine cannot cut real power, and cannot give a host cores that a network also needs.
 
-1. Does [the sizing rule](../docs/performance.md#sizing) hold, with bots on other machines, packets of 1,500 bytes, and a path of 60 ms with loss?
+1. Does [the sizing rule](../docs/operating/sizing.md) hold, with bots on other machines, packets of 1,500 bytes, and a path of 60 ms with loss?
 2. Does admission refuse before the machines collapse? [At twice the load](where-the-time-goes.md#twice-the-load) it once let everything in, and its count of waiting for a core has only a unit test.
 3. Do failover and recovery hold when a large host loses power, a host falls silent, a zone is cut off, and a whole cell loses power?
 4. Does shunning give false verdicts?
