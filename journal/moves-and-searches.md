@@ -3,7 +3,7 @@
 **The problem.** `burst-tls` broke P10 and P12 in every run of a9b1189e, with worst seconds of 338 to 382 ms. fd37aaa1 had 275 and 292, and broke nothing ([the runs](bystanders.md#old-and-new-in-turn)).
 In `burst-full`, spectators waited over 50 s on both builds.
 
-**The result.** Four things were changed, and [the last runs](#the-last-runs) have what they gain together. **No change was measured alone in three runs,** so each cause below is the likeliest reading of single runs.
+**The result.** **The regression is not mended.** Four things were changed, and two of them were taken back after [the last runs](#the-last-runs), which were worse. No change was measured alone in three runs, so each cause below is the likeliest reading of single runs.
 
 ## Suspects, one run each
 
@@ -35,9 +35,9 @@ Probes then timed each stage. That machine was disturbed: two of eight runs time
 | The bots' lag, ms | 7 | 7 | 8 | 10 to 12 | 10 | 6 to 9 |
 
 **Guests that wait make everybody later.** A client stays with its standby's pushed turns only while none is 200 ms late. In a run over UDP in which guests had to wait for 110 ms, most of the crowd moved between 0.5 and 0.8 s,
-though it was meant to take until 1.9 s, and pairs began just then. A move costs the servers about 80 µs, and a pushed turn 12. So the guests' class is gone, and standbys are served with the other turns again.
+though it was meant to take until 1.9 s, and pairs began just then. A move costs the servers about 80 µs, and a pushed turn 12. So we tried serving standbys with the other turns again.
 
-**Moves are spread from 0.3 to 1.5 s after the edge counts as silent,** and not from 0 to 0.6. In a match that drops a seat after 1 or 2 s, that is a third or two thirds as long. A longer spread would meet the 2 s after which a strained edge stops pushing.
+**We also spread moves from 0.3 to 1.5 s after the edge counts as silent,** and not from 0 to 0.6. In a match that drops a seat after 1 or 2 s, that is a third or two thirds as long. A longer spread would meet the 2 s after which a strained edge stops pushing.
 In the one run in which the crowd did keep to that, the first second had 235 ms and the next 293. That run also held empty turns and began pairs sooner. New standbys were already spread over 9 s.
 
 **Searches took the edges' cores.** Spectators look their matches up in the first 20 s, which is when the violations began. Each search walked all of a host's rooms on the replica thread, whose priority is above the edges'.
@@ -72,4 +72,15 @@ Entering the kernel and finding the socket take 0.5 of a core, which is all that
 
 ## The last runs
 
-The four changes have not been run together at full size.
+One unshortened run each of 07136f46, with no baseline on that machine. Besides the four changes, it has all else that came after fe5bcfef, such as the balancing of load and a host's worker threads.
+
+| Row | Waited, s | Bystanders' first two seconds; their worst | Gap p99, longest | Join p99 | Violations |
+|---|---|---|---|---|---|
+| `burst-tls` | 25 | 466, 432; 474 | 730, 2,174 | 1,907 | **786:** P8, P10, P12 |
+| `burst-udp` | 3 | 233, 242; 354 | 439, 545 | 1,958 | **48:** P10 |
+
+**Both are worse than a9b1189e's runs.** So the guests' class is back, and moves are spread over 0.6 s again. By reading, the longer spread and the 600 ms of patience with a slow edge together outlast the 2 s for which a strained edge pushes.
+The build without those two changes has not been run.
+
+**Over UDP, something new happens after the machine's return.** Bystanders had 333 ms as it came back, and 206 to 354 for most of the time from 20 to 30 s later. The first violations fell then. Earlier builds missed only at the fault. It was not traced.
+The sharing of walks stays. Neither run's first listed violations came before the fault, which is all the evidence for it.

@@ -61,7 +61,7 @@ impl Session {
             Ordering::Greater => return Ok(()),
             Ordering::Equal if !self.hedge.is_active(now) => {
                 self.hedge.push_began(now);
-                self.route.take_respite(self.spec.as_ref().map_or(0, |spec| spec.drop_after_s));
+                self.route.take_respite();
             }
             Ordering::Equal | Ordering::Less => {}
         }
