@@ -22,7 +22,7 @@ Releases got version numbers that equal their formats, so 0.3 stores format 3. T
 ## What went wrong
 
 The aim was 40,000 words. Plain sentences are longer than compressed ones, and every limit of a promise had to stay, so dropping the repetition only paid for the explanations.
-The README and `docs/` went from about 69,000 words to about 71,000, of which the three wire specifications have 17,000. The changelog went from 8,700 to 3,800.
+The README and `docs/` went from about 69,000 words to about 72,000, of which the three wire specifications have 17,000. The changelog went from 8,700 to 3,800.
 
 Expanding a compressed sentence means guessing what it left out, and a guess can be wrong. "A report that is as old" was first expanded to "a report from before the takeover".
 The code says that it is a report whose turn is 15 s old. Check each such guess against the code.
