@@ -62,3 +62,19 @@ All were found in the simulator.
 - **Players overshot by 7%,** and some were sent back a minute later. The count of turns was up to a second older than the time that it was divided by.
 - **Players moved just after a fault,** while others were still going home, because a measurement from before the fault counted as complete.
 - **One host led 1.6 times its share.** Groups counted for their home, even when that was behind a slow link and was never handed them.
+
+## After a burst
+
+`burst-udp` had begun to break P10 after the dead host's return. So f746de52 was run in turn with a copy whose only change was that balancing was off. Times are in milliseconds.
+
+| Balancing | Waited for real cores, s | Bystanders' p99: the fault's first second; from 7 s after the return | Gap p99 | Violations |
+|---|---|---|---|---|
+| Off | 1,455 | It timed out | | |
+| On | 325 | 635; 362 to 7,450 | 3,272 | 22,622 |
+| Off | 2 | 188; 115 to 121 | 339 | 0 |
+| On | 33 | 372; 130 to 295 | 412 | 13 |
+
+Other tenants spoiled the first pair, and took some time from the last run, so this is one pair and no proof. It agrees with [an earlier run](moves-and-searches.md#the-last-runs).
+A longer wait before the first move would only push the delay out of the measured time. The moves must be traced, and then paced by how busy the cell is.
+
+`starved-two` held in the same sitting, in one undisturbed run: its hit players' p99 was 115, and their gap's 161.

@@ -297,11 +297,16 @@ fn searches_do_not_count_as_the_cost_of_live_matches() {
         (whole.recv().unwrap(), host.handle.processor_time())
     };
     for call in calls_for_nobody() {
-        let before = times();
+        let (before, began) = (times(), std::time::Instant::now());
         while times().0 - before.0 < Duration::from_secs(1) {
             host.call(call.clone());
         }
-        let counted = times().1.saturating_sub(before.1);
-        assert!(counted < (times().0 - before.0) / 2, "{counted:?} was counted");
+        // Searches rest most of the time, and the rooms' own cost goes on meanwhile. So that is measured apart.
+        let after = times();
+        std::thread::sleep(began.elapsed());
+        let rooms = times().0 - after.0;
+        let counted = after.1.saturating_sub(before.1).saturating_sub(rooms);
+        let searching = (after.0 - before.0).saturating_sub(rooms);
+        assert!(counted <= searching / 2, "{counted:?} of {searching:?} was counted");
     }
 }

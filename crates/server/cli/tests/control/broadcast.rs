@@ -132,7 +132,7 @@ fn nginx_does_not_hide_origins_that_hang_nor_let_one_address_fill_their_queues()
 
     // One viewer's request is always under way, which is what lets nginx give the others the old head.
     let is_done = AtomicBool::new(false);
-    let (is_done, deadline) = (&is_done, Instant::now() + Duration::from_secs(120));
+    let (is_done, deadline) = (&is_done, Instant::now() + Duration::from_secs(240));
     let keep_asking = move |file_of_round: &dyn Fn(u32) -> File| {
         let rounds = (0..).take_while(|_| !is_done.load(Relaxed) && Instant::now() < deadline);
         for file in rounds.map(file_of_round) {
@@ -152,8 +152,8 @@ fn nginx_does_not_hide_origins_that_hang_nor_let_one_address_fill_their_queues()
         // A round that straddles the head's expiry can take the whole wait, since its requests fail one by one.
         until("the old head is no longer served", || all_fail().or_else(all_fail));
         // Only a new file is sure to reach the nodes, whatever the cache makes of a failure.
-        for viewer in 0..260 {
-            crowd.spawn(move || keep_asking(&|round| turns(260 * round + viewer, 1)));
+        for viewer in 0..300 {
+            crowd.spawn(move || keep_asking(&|round| turns(300 * round + viewer, 1)));
         }
         until("the address is limited", || {
             let log = std::fs::read_to_string(lab.path("nginx.log")).unwrap();

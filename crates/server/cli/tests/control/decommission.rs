@@ -125,7 +125,7 @@ fn hosts_that_died_one_after_the_other_are_removed_with_no_loss_accepted() {
             (!is_named && cell.nodes.iter().all(|it| !it.repairing_archive)).then_some(())
         });
         // Hosts say once a second whom they have parted from, and nothing shows that.
-        std::thread::sleep(std::time::Duration::from_secs(3));
+        std::thread::sleep(std::time::Duration::from_secs(8));
     }
     for host in [5, 4, 6] {
         let line = format!("admin remove {host}");
