@@ -79,3 +79,22 @@ fn moves_replacements_and_shunning_keep_every_promise_together() {
         assert!(total.get(what) > 0, "{what}: {total}");
     }
 }
+
+/// Nobody is shunned, since all are equally late.
+#[test]
+fn a_cell_whose_machines_all_wait_for_cores_seldom_moves_a_group_and_never_a_player() {
+    let moved_within = |seconds: u64| {
+        let mut cell = doubling();
+        (cell.heal_at, cell.fault_mode) =
+            (ms(1000 * seconds), ironfield_sim::FaultMode::Overlapping);
+        cell.matches.truncate(12);
+        let starve =
+            |at| fault(6000, Fault::Starve(25), Target::Machine(at), 1000 * seconds - 6000);
+        cell.faults = (0..cell.hosts).map(starve).collect();
+        let tally = play(&cell);
+        assert_eq!(tally.get("players rehomed"), 0, "{tally}");
+        tally.get("replicas moved before the faults ended")
+    };
+    assert_eq!(moved_within(100), 0);
+    assert!((1..=3).contains(&moved_within(200)));
+}

@@ -9,6 +9,7 @@ mod tests;
 
 use crate::cell::moves::{LedGroup, Move};
 use crate::cell::{Cell, placement};
+use ironfield_protocol::beat::SLOW_FROM;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,9 @@ pub const ENDS_AT_PERCENT: u64 = 5;
 /// that gap before the way back gains anything. A group below the second share is not worth its copy.
 const SHIFT_MAX_PERCENT: u64 = 75;
 const SHIFT_MIN_PERMILLE: u64 = 2;
+
+/// A node that is this late is waiting for its cores. A sound one has up to two thirds as many late beats.
+const LATE_FROM: u32 = SLOW_FROM / 2;
 
 impl Cell {
     /// The hosts that share the load, lowest first. Those that are lost or have never run hold nothing that counts.
@@ -38,6 +42,11 @@ impl Cell {
         self.working_hosts().all(is_well)
             && self.shunning.shunned.is_empty()
             && self.register.departures.requested().next().is_none()
+    }
+
+    /// Whether some node has lately had no time to spare, so that its players would feel the work of a move.
+    pub fn is_short_of_time(&self) -> bool {
+        self.shunning.worst_lateness() >= LATE_FROM
     }
 }
 

@@ -129,6 +129,11 @@ impl Shunning {
         self.is_shunned(node).then(|| self.verdicts[&node].since)
     }
 
+    /// The greatest lateness that any node has had in the last few seconds.
+    pub fn worst_lateness(&self) -> u32 {
+        self.worst.values().map(|it| it.0).max().unwrap_or(0).into()
+    }
+
     /// Brings `accused` and `shunned` up to date.
     pub fn review(&mut self, now: Time, hosts: &Hosts) {
         self.has_news = false;
