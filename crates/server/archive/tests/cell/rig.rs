@@ -40,7 +40,11 @@ impl Site {
         let directory = Directory::open(&root.path().join("store"), STORE_BUCKET).unwrap();
         let access = Access { keys: keys.clone(), extra_key: None, tls: true };
         tokio::spawn(serve(directory, listener, access));
-        Site { root, keys, url }
+        let site = Site { root, keys, url };
+        // Just after a sweep has deleted a folder's last object, the store removes the folder, and `plant` may be about
+        // to use it. An empty subfolder prevents that, and no listing shows it.
+        fs::create_dir_all(site.object("replays/0/pin")).unwrap();
+        site
     }
 
     pub fn open_store(&self, host: usize) -> Store {
