@@ -288,25 +288,25 @@ fn a_long_search_gives_way_to_other_work() {
 #[test]
 fn searches_do_not_count_as_the_cost_of_live_matches() {
     let root = tempfile::tempdir().unwrap();
-    let [host, ..] = &cell_with_costly_names(root.path());
+    let hosts = &cell_with_costly_names(root.path());
     // The replica thread's whole time, and the part that admission goes by.
-    let times = || {
+    let times = |host: &Running| {
         let (sender, whole) = mpsc::channel();
         let note = OnDone(move || sender.send(clock::thread_processor_time()).unwrap());
         block_on(host.handle.call_holding(Call::Place, note)).ok();
         (whole.recv().unwrap(), host.handle.processor_time())
     };
     for call in calls_for_nobody() {
-        let (before, began) = (times(), std::time::Instant::now());
-        while times().0 - before.0 < Duration::from_secs(1) {
-            host.call(call.clone());
-        }
-        // Searches rest most of the time, and the rooms' own cost goes on meanwhile. So that is measured apart.
-        let after = times();
-        std::thread::sleep(began.elapsed());
-        let rooms = times().0 - after.0;
-        let counted = after.1.saturating_sub(before.1).saturating_sub(rooms);
-        let searching = (after.0 - before.0).saturating_sub(rooms);
-        assert!(counted <= searching / 2, "{counted:?} of {searching:?} was counted");
+        let before = hosts.each_ref().map(times);
+        let (whole, counted) = loop {
+            // Only the leader has anything to search, and on a busy machine the lead moves.
+            let at = until(|| hosts.iter().position(|it| it.handle.stats().rooms_led > 0));
+            hosts[at].call(call.clone());
+            let (whole, counted) = times(&hosts[at]);
+            if whole - before[at].0 >= Duration::from_secs(1) {
+                break (whole - before[at].0, counted.saturating_sub(before[at].1));
+            }
+        };
+        assert!(counted < whole / 2, "{counted:?} of {whole:?} was counted");
     }
 }

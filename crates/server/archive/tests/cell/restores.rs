@@ -158,15 +158,25 @@ async fn a_store_that_has_lost_only_an_attachment_is_exposed_by_its_writer_to_ev
     .await;
 }
 
+/// A write that is under way during a swap goes to the wrong store, and that would need an order. So none is.
 #[tokio::test]
 async fn a_store_that_is_put_right_again_needs_no_order() {
-    in_a_cell(async |cell| {
-        cell.site.back_up();
-        cell.host(0).add(9).await.unwrap();
-        cell.site.restore();
-        assert_nothing_is_denied(&cell.host(0)).await;
+    let site = Site::new().await;
+    let cell = site.idle([None; 3]);
+    let host = cell.host(0);
+    cell.work_during(async {
+        until("the cell is well", async || cell.is_well()).await;
+        site.back_up();
+        host.add(9).await.unwrap();
+    })
+    .await;
+    site.restore();
+    cell.work_during(async {
+        assert_nothing_is_denied(&host).await;
+        until("it has judged the store", async || host.archive().store().mark_number().is_none())
+            .await;
         // A restore leaves what it has replaced in the backup's place.
-        cell.site.restore();
+        site.restore();
         until("the cell is well", async || cell.is_well()).await;
         assert_eq!(cell.host(1).results().await, [version(9).0]);
     })
