@@ -35,6 +35,7 @@ before the first release.
 | [failure-detection](failure-detection.md) | Hosts exchange heartbeats, so a dead leader is noticed in 100 ms. |
 | [slowness](slowness.md) | Timeouts follow measured delays, so that slowness causes no election loop. |
 | [shunning](shunning.md) | Threads time their own beats, and the hosts do without a node that is much later than its peers. |
+| [crowded-cells](crowded-cells.md) | A slow node keeps its clients if its peers have lately been slow too. |
 | [placement](placement.md) | A degraded host costs only itself, and two hosts can found a group. |
 | [cells](cells.md) | A cluster grows by cells, and nothing on a turn's path waits for etcd. |
 | [membership](membership.md) | A process has one view of who is in the cluster. |

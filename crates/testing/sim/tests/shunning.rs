@@ -240,3 +240,19 @@ fn a_death_beside_a_shunned_host_is_an_ordinary_failover() {
         assert!(tally.get(VERDICTS) >= 1 && tally.get(LATEST) <= 2000, "{tally}");
     }
 }
+
+/// Three hosts of five are slow together for a while, and later another is starved. Its edge begins with 48 players.
+#[test]
+fn only_lasting_starvation_moves_clients_to_machines_that_have_lately_been_slow_too() {
+    let away = |lasts| {
+        let mut cell = Scenario { fault_mode: FaultMode::Overlapping, ..cell(5, 20, 0) };
+        cell.heal_at = ms(28_000 + lasts);
+        cell.faults = (1..4).map(|machine| starve(4000, 45, machine, 6000)).collect();
+        cell.faults.push(starve(28_000, 45, 4, lasts));
+        let tally = play(&cell);
+        assert!(tally.get(VERDICTS) >= 1 && tally.get("handovers") > 0, "{tally}");
+        tally.get(AWAY)
+    };
+    let (passing, lasting) = (away(10_000), away(52_000));
+    assert!(passing < 10 && lasting > 30, "{passing} and {lasting}");
+}

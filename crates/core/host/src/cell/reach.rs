@@ -66,11 +66,12 @@ impl Reach {
         self.pinged.extend(self.nodes.get(&edge).map(|&node| (node, now)));
     }
 
-    /// Notes that an edge's pings are late, and returns the answer.
-    pub fn on_late(&mut self, edge: EdgeId, now: Time) -> ToEdge<'static> {
+    /// Notes that an edge's pings are late, and returns the answer. One that is to keep its clients is told of no prompt edge.
+    pub fn on_late(&mut self, edge: EdgeId, now: Time, keep_clients: &[NodeId]) -> ToEdge<'static> {
         self.said_late.extend(self.nodes.get(&edge).map(|&node| (node, now)));
         self.said_late.retain(|_, at| now - *at <= LATE_FOR);
-        let pinging = self.pinged.iter().filter(|&(_, &at)| now - at <= FRESH_FOR);
+        let may_move = self.nodes.get(&edge).is_none_or(|node| !keep_clients.contains(node));
+        let pinging = self.pinged.iter().filter(|&(_, &at)| may_move && now - at <= FRESH_FOR);
         let prompt = pinging.map(|(&node, _)| node).filter(|it| !self.said_late.contains_key(it));
         ToEdge::Paths { prompt: prompt.collect(), late: self.said_late.keys().copied().collect() }
     }

@@ -4,6 +4,8 @@
 //! *accuses* a node that is late, and much later than its peers, if those have the time to take over its work. A
 //! node that most hosts accuse is *shunned*: it loses its groups and its clients, and gets no new ones. It keeps
 //! its replicas and its votes, and leads where no other host can, so a wrong verdict costs only time.
+//!
+//! Clients are dear to move, and slow to come back. So a node keeps them if its peers have lately been slow too.
 
 use crate::ids::EdgeId;
 use ironfield_protocol::beat::{Beats, SLOW_FROM};
@@ -38,6 +40,16 @@ const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
 /// a bad moment of the whole cell would stand out, and two that are slow by turns would trade their clients for ever.
 const WORST_KEPT_FOR: Duration = Duration::from_secs(10);
 
+/// A node is *unsteady* for this long after it was last slow. Crowded hypervisors take time from one machine after
+/// another, and a crowd that flees to such machines makes them late as well (journal/crowded-cells.md).
+const UNSTEADY_FOR: Duration = Duration::from_secs(300);
+
+/// A spell of slowness that has lasted this long will probably go on. Peers that have been prompt for as long then count as steady.
+const LASTING: Duration = Duration::from_secs(45);
+
+/// A spell ends with a break of this length.
+const SPELL_BREAK: Duration = Duration::from_secs(3);
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Thread {
     Replica,
@@ -60,10 +72,14 @@ pub struct Shunning {
     accusations: BTreeMap<NodeId, (Vec<NodeId>, Time)>,
     /// Each node's greatest recent lateness, and when it had that.
     worst: BTreeMap<NodeId, (u8, Time)>,
+    /// Each unsteady node's latest spell of slowness.
+    spells: BTreeMap<NodeId, Range<Time>>,
     verdicts: BTreeMap<NodeId, Verdict>,
     /// The nodes that this host accuses.
     pub accused: Vec<NodeId>,
     pub shunned: Vec<NodeId>,
+    /// The nodes whose clients are not moved for slowness, because half or more of their peers are unsteady.
+    pub keep_clients: Vec<NodeId>,
     /// Whether something has been heard that should be reviewed at once.
     pub has_news: bool,
 }
@@ -134,7 +150,7 @@ impl Shunning {
         self.worst.values().map(|it| it.0).max().unwrap_or(0).into()
     }
 
-    /// Brings `accused` and `shunned` up to date.
+    /// Brings `accused`, `shunned` and `keep_clients` up to date.
     pub fn review(&mut self, now: Time, hosts: &Hosts) {
         self.has_news = false;
         self.reports.retain(|_, (_, at)| now - *at < FRESH_FOR);
@@ -150,10 +166,24 @@ impl Shunning {
         for (&node, beats) in &nodes.beats {
             let worst = self.worst.entry(node).or_default();
             *worst = (beats.lateness, now).max(*worst);
+            if u32::from(beats.lateness) >= SLOW_FROM {
+                let spell = self.spells.get(&node).filter(|it| now - it.end < SPELL_BREAK);
+                self.spells.insert(node, spell.map_or(now, |it| it.start)..now);
+            }
         }
+        self.spells.retain(|_, spell| now - spell.end < UNSTEADY_FOR);
         self.extend_verdicts(now, &nodes);
         self.accused = self.accuse(now, &nodes);
         self.count_accusations(now, &nodes);
+        let keeps = |node: &NodeId| self.has_unsteady_peers(now, *node, &nodes);
+        self.keep_clients = nodes.beats.keys().copied().filter(keeps).collect();
+    }
+
+    fn has_unsteady_peers(&self, now: Time, node: NodeId, nodes: &Nodes) -> bool {
+        let lasts = |it: &Range<Time>| now - it.end < SPELL_BREAK && it.end - it.start >= LASTING;
+        let span = if self.spells.get(&node).is_some_and(lasts) { LASTING } else { UNSTEADY_FOR };
+        let was_slow = |peer: &NodeId| self.spells.get(peer).is_some_and(|it| now - it.end < span);
+        median(&nodes.peers(node, &self.shunned), |peer| was_slow(peer).into()) > 0
     }
 
     fn worst(&self, node: &NodeId) -> u8 {

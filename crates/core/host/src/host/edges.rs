@@ -102,7 +102,9 @@ impl Host {
             Ok(ToHost::Beats { beats, player_turns, .. }) => {
                 self.on_edge_beats(edge, beats, player_turns)
             }
-            Ok(ToHost::Late) => cx.out.edge(edge, &cx.reach.on_late(edge, cx.now)),
+            Ok(ToHost::Late) => {
+                cx.out.edge(edge, &cx.reach.on_late(edge, cx.now, &cx.cell.shunning.keep_clients))
+            }
             Ok(ToHost::Heartbeat) => {
                 if let Some(origin) = cx.feeds.origin_of(edge) {
                     cx.reach.on_players(edge);
