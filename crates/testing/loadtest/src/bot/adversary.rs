@@ -241,9 +241,11 @@ impl Adversary {
     }
 
     /// Counts each divergence whose flag is overdue as missed. Those that are not yet overdue are
-    /// forgotten.
+    /// forgotten. No flag can be among the turns that the match was created with.
     pub fn settle(&mut self, played: TurnNumber, key: MatchKey, counts: &mut Counts) {
-        let overdue = self.unflagged.drain(..).filter(|wrong| played > wrong + FLAG_TURNS_MAX);
+        let age = self.bot_spec.match_plan.age;
+        let overdue =
+            self.unflagged.drain(..).filter(|&wrong| played > wrong.max(age) + FLAG_TURNS_MAX);
         counts.divergences.extend(overdue.map(|wrong| (key, wrong, None)));
     }
 
