@@ -286,7 +286,7 @@ def main():
     if options.scenario == "doctor":
         options.keep = True
         codes = []
-        for name in ("stale", "seal", "forks"):
+        for name in ("stale", "seal", "forks", "together"):
             folder = run_one(name, options, aloud=False)[3]
             codes.append(subprocess.run([sys.executable, "-B", HERE / "doctor.py", folder]).returncode)
             shutil.rmtree(folder)

@@ -72,6 +72,7 @@ class Backend:
         self.lives, self.readers = [], []
         self.key_losses = []  # When each loss of disks was over, and the matches whose keys a sound disk had.
         self.speaks_version_2 = False  # whether clients say so
+        self.kinds = [Client, Client, Hedger]  # of the short matches' players
         self.store_outage = "", 0.0  # the kind and the end of the latest
         self.may_end = asyncio.Event()
         self.may_end.set()
@@ -96,7 +97,7 @@ class Backend:
         line.update(code=code, until=now())
         if code not in (200, 201):
             line["error"] = answer["message"][:160] if type(answer) is dict else str(answer)[:160]
-            if (code == 404 or wire.NONE_KEPT in line["error"]) and room and room.may_vanish:
+            if wire.is_denial(line) and room and room.may_vanish:
                 room.vanish()
         elif type(answer) is bytes:
             line["file"] = wire.digest(answer)
@@ -208,7 +209,7 @@ class Backend:
                 ]
             )
             cast = [
-                chance.choice([Client, Client, Hedger]) for _ in range(chance.choice([2, 2, 3]) + (kind == "remove"))
+                chance.choice(self.kinds) for _ in range(chance.choice([2, 2, 3]) + (kind == "remove"))
             ]
             if kind == "diverged":
                 cast[-1] = Diverger

@@ -16,6 +16,7 @@ from pathlib import Path
 from cut_checks import LossChecks, is_short_replay, stops_where_replay_does
 from fork_checks import BranchMatch, check_store_outages
 from match_checks import Match, describe, is_done
+from together_checks import check_together
 
 HERE = Path(__file__).resolve().parent
 CHECKER = HERE.parent / "check-history"
@@ -114,6 +115,13 @@ TITLES = {
     "Q141": "a fork has its ancestor's seats",
     "Q142": "a save is true, and is used",
     "Q143": "a seal is announced",
+    "Q150": "a lean turn rebuilds",
+    "Q151": "an input waits for its turn",
+    "Q152": "a starved machine is shunned",
+    "Q153": "a joiner gets an id of its own",
+    "Q154": "silence gives up no data",
+    "Q155": "load follows the machines",
+    "Q156": "a lost cell's matches stay",
 }
 TIMING = {"P7": 2000, "P8": 2100, "P10": 250, "P11": 250, "P12": 250, "Q19": 300}  # and what each allows, in ms
 REFUSED_START = re.compile(r"error: cannot (start the host|use the data directory).*Input/output error")
@@ -168,6 +176,7 @@ class Verdict:
         self.check_waits()
         self.check_load()
         check_store_outages(self)
+        check_together(self)
         judged = self.of["scenario"][0]["judged"] or TITLES
         return {promise: result for promise, result in self.results.items() if promise in judged}
 

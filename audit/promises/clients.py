@@ -105,6 +105,7 @@ class Client:
     """An honest player or spectator."""
 
     traits = {}  # for its `join` line
+    version = 0  # of the protocol; 0 is the oldest that its ticket allows
 
     def __init__(self, room, ticket, snapshot=False, generation=0, at=None, resumes=False, **traits):
         self.room, self.seat, self.ticket, self.generation = room, ticket["seat"], ticket["ticket"], generation
@@ -202,7 +203,8 @@ class Client:
                 names_link = self.seat is not None and self.playing and self.next
                 aside = wire.last_link(self.chain) if names_link else b""
                 loaded = self.loaded if self.playing else wire.ANY_TURN
-                greeting = wire.hello(self.ticket, *where) + (b"" if loaded is None else wire.loaded(loaded)) + aside
+                greeting = wire.hello(self.ticket, *where, self.version)
+                greeting += (b"" if loaded is None else wire.loaded(loaded)) + aside
                 greeting += wire.SPEAKS_VERSION_2 * self.room.backend.speaks_version_2
                 return self.tries.append(Link(self, edge, greeting))
 

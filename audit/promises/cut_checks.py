@@ -8,7 +8,7 @@ from math import inf
 from typing import Any
 
 from match_checks import Match, describe, is_done
-from wire import CUT_OFF, NONE_KEPT
+from wire import CUT_OFF, is_denial
 
 Line = dict[str, Any]
 
@@ -49,7 +49,7 @@ class LossChecks:
         ]
         self.statuses = [call["status"] for call in self.answers] + [status for _, status in self.feed]
         self.byes = [bye for bye in self.of["bye"] if bye["why"] == "Ended" and bye["detail"].startswith(CUT_OFF)]
-        self.denials = [call for call in self.calls if call["code"] == 404 or NONE_KEPT in call.get("error", "")]
+        self.denials = [call for call in self.calls if is_denial(call)]
         cuts = [status["cut_off"] for status in self.statuses if status["cut_off"]] + self.byes
         # A match that outlasts one loss may be at stake in the next.
         known_at = min((line["t"] for line in self.of["ending"]), default=inf)
@@ -72,6 +72,13 @@ class LossChecks:
         self.check_results()
         self.check_telling()
         self.check_before(match)
+        if self.stake["with_its_cell"]:
+            self.check_rescue()
+
+    def check_rescue(self) -> None:
+        turns = {status["cut_off"]["turns"] for status in self.statuses if status["cut_off"]}
+        is_kept = len(turns) == 1 and min(turns) >= self.stake["floor"] or not turns and self.stake["may_vanish"]
+        self.expect("Q156", is_kept, f"its live copy should have {self.stake['floor']} turns, and it kept {turns}")
 
     def check_before(self, match: Match) -> None:
         """Until the loss it was a match like any other."""
@@ -99,8 +106,8 @@ class LossChecks:
         given_up = [line["t"] for line in self.verdict.of["command"] if line["path"] == path]
         deniable_from = min(given_up, default=inf) if self.stake["may_vanish"] else inf
         for call in self.denials:
-            is_newer_than_backups = self.stake["may_vanish"] and self.stake["reason"] == "ahead"
-            is_due = call["until"] > deniable_from or call["code"] == 409 and is_newer_than_backups
+            is_too_new = self.stake["may_vanish"] and (self.stake["reason"] == "ahead" or self.stake["with_its_cell"])
+            is_due = call["until"] > deniable_from or call["code"] == 409 and is_too_new
             self.expect("Q6", is_due, describe(call))
         for bye in self.of["bye"]:
             if bye["why"] == "NoSuchMatch" and bye["t"] < match.ended_by:
@@ -175,7 +182,8 @@ class LossChecks:
             self.expect("Q114", is_whole, f"{bye['c']} had {bye['next']} turns when told '{bye['detail']}'")
         seals = {it for call in self.verdict.of["call"] for it in call.get("seals", [])}
         if was_sealed or self.denials and self.stake["reason"] == "sealed":
-            self.expect("Q143", self.id[:16] in seals, f"it is {self.id}, and the feed named only {seals}")
+            prefix = self.id[: 4 if self.stake["with_its_cell"] else 16]
+            self.expect("Q143", prefix in seals, f"it is {self.id}, and the feed named only {seals}")
         finals = [call["status"] for call in self.answers if is_final(call["status"])]
         for reader in ("steady", "fresh") if finals and not self.denials else ():
             best = max((rank(status) for who, status in self.feed if who == reader), default=-1)

@@ -260,6 +260,40 @@ DOSES_OF_FORKS = [
 ]
 
 
+def aim_later(_, calls):
+    aim = first(calls, lambda l: l["not_before"] == l["next"] + 5, e="aimed", room="ours 10")
+    aim.update(next=aim["next"] + 20, not_before=aim["not_before"] + 20)
+
+
+def never_shun(_, calls):
+    calls[:] = [line for line in calls if line["e"] != "stall"]
+    first(calls, e="starved")["shunned_at"] = None
+
+
+def lose_young_with_404(_, calls):
+    name = first(calls, e="at stake", with_its_cell=True)["room"]
+    first(calls, e="at stake", room=name)["may_vanish"] = True
+    call(calls, "status", room=name).update(code=404)
+
+
+DOSES_OF_TOGETHER = [
+    ("Q4", lambda h, c: call(c, "list", lambda l: l.get("listed") is not None)["listed"].append(["ours 30", "0"])),
+    ("Q6", lose_young_with_404),
+    ("Q137", lambda h, c: first(c, e="sequel").update(turns=1)),
+    ("Q143", lambda h, c: [line["seals"].remove("0001") for line in c if "0001" in line.get("seals", [])]),
+    ("Q150", lambda h, c: first(c, e="lean turn").update(fits=False)),
+    ("Q151", aim_later),
+    ("Q152", never_shun),
+    ("Q153", lambda h, c: c.append(first(c, e="joined"))),
+    ("Q154", lambda h, c: first(c, e="removal").update(left=[1])),
+    ("Q154", lambda h, c: first(c, e="silence").update(listed=[])),
+    ("Q154", lambda h, c: first(c, e="silence").update(until=1e9)),
+    ("Q155", lambda h, c: first(c, e="balance")["loads"][0].extend([0, 0])),
+    ("Q156", lambda h, c: first(c, e="at stake", room="theirs 0").update(floor=99999)),
+]
+DOSES_BY_SCENARIO = {"seal": DOSES_OF_A_SEAL, "forks": DOSES_OF_FORKS, "together": DOSES_OF_TOGETHER}
+
+
 def broken(history, calls):
     with tempfile.TemporaryDirectory() as folder:
         record.save(Path(folder, "history.jsonl"), history)
@@ -271,7 +305,7 @@ def main():
     gc.disable()
     history, calls = (check.lines_of(Path(sys.argv[1], name)) for name in ("history.jsonl", "calls.jsonl"))
     before, missed = broken(history, calls), 0
-    for promises, dose in {"seal": DOSES_OF_A_SEAL, "forks": DOSES_OF_FORKS}.get(first(calls, e="scenario")["name"], DOSES):
+    for promises, dose in DOSES_BY_SCENARIO.get(first(calls, e="scenario")["name"], DOSES):
         sick = [dict(line) for line in history], copy.deepcopy(calls)
         dose(*sick)
         after = broken(*sick)

@@ -1,5 +1,6 @@
 """The background load: the load tester's bots, over UDP."""
 
+import os
 import time
 
 import record
@@ -16,7 +17,7 @@ def start_load(cell, matches, seconds, seed, nodes, keys):
     note("load", (start - record.ORIGIN_UNIX) * 1000)
     cell.load = cell.spawn(
         "league",
-        cell.binary,
+        os.environ.get("IRONFIELD_BOTS", cell.binary),
         "league",
         HERE / "load.toml",
         "--shard=0/1",

@@ -50,13 +50,15 @@ async def sound_turns(backend: Backend) -> Floors:
     return floors
 
 
-def put_at_stake(rooms: Iterable[Room], floors: Floors, reason: str, disks_return: bool = False) -> list[Room]:
+def put_at_stake(
+    rooms: Iterable[Room], floors: Floors, reason: str, disks_return: bool = False, with_its_cell: bool = False
+) -> list[Room]:
     """They may be cut off from now on. One that no sound disk need know of may be denied."""
     staked = list(rooms)
     for room in staked:
         room.may_vanish = room.name not in floors
         facts = {"floor": floors.get(room.name, 0), "reason": reason, "disks_return": disks_return}
-        note("at stake", room=room.name, may_vanish=room.may_vanish, **facts)
+        note("at stake", room=room.name, may_vanish=room.may_vanish, with_its_cell=with_its_cell, **facts)
     return staked
 
 

@@ -56,6 +56,7 @@ class Cell:
         self.cell_count, self.later_cells, self.closing, self.retired = cells, {}, set(), set()
         self.twins, self.name_of, self.bucket_port = {}, address, 9000
         self.flags_of, self.launcher, self.etcd_scheme, self.etcd_flags = defaultdict(list), [], "http", []
+        self.joiners = set()  # the hosts that get their ids and settings from the cell
         self.is_plaintext, self.data_of = False, defaultdict(lambda: "data")
         self.keys, self.memory = folder / "keys", folder / "memory"
         names = [f"--name={address(node)}" for node in (*range(1, 23), CACHE)]
@@ -167,13 +168,15 @@ class Cell:
         }
         with open(self.folder / f"{name}.log", "a") as log:
             print(f"--- started at t={now():.0f}", file=log, flush=True)
-            return subprocess.Popen(list(map(str, command)), stdout=log, stderr=log, cwd=self.folder, env=environment)
+            # The kernel may share the cores out by session, and a machine's share should not be the recorder's too.
+            where = {"cwd": self.folder, "env": environment, "start_new_session": True}
+            return subprocess.Popen(list(map(str, command)), stdout=log, stderr=log, **where)
 
     async def start(self, node):
         if node in self.unplugged:
             await asyncio.to_thread(plug, node)
             self.unplugged.remove(node)
-        at, is_host = address(node), node in self.hosts
+        at, is_host = address(node), node in self.hosts or node in self.joiners
         peers = {self.id_of(host): self.name_of(host) for host in self.hosts_of(self.cell_of(node))}
         flags = [f"--peer={host}@{name}:7001@{name}:7000" for host, name in peers.items()]
         if self.name_of(node) != at:
@@ -188,6 +191,10 @@ class Cell:
             flags += [f"--peer-address={at}:7001", f"--archive={self.archive}", "--disk-reserve-mib=64", *self.flags]
         if not any(flag.startswith("--threads") for flag in flags):
             flags.append("--threads=1")
+        flags.append(f"--id={self.id_of(node)}")
+        if node in self.joiners:
+            flags = [flag for flag in flags if not flag.startswith(("--id=", "--peer=", "--archive=", "--etcd=", "--cell="))]
+            flags += [f"--join={address(gateway)}:7000" for gateway in self.gateways]
         shim = ["env", f"LD_PRELOAD={self.preload}", f"DISK_RULES={self.disk_rules(node)}"] if self.preload else []
         started = now()
         self.processes[node] = self.spawn(
@@ -198,8 +205,6 @@ class Cell:
             *shim,
             self.binary,
             "host" if is_host else "gateway",
-            "--id",
-            self.id_of(node),
             "--keys",
             self.keys_of(node),
             "--data",

@@ -141,6 +141,8 @@ class Match:
         seals = {f"groups/{group}/accept-damage" for line in self.verdict.of["key groups"] for group in line["ids"]}
         asked_at, spares = self.tries("create")[0]["t"], others - {wanted}
         crossed = any(c["path"] in seals and asked_at < c["t"] < self.created["until"] for c in self.verdict.of["command"])
+        # So can one across a seal that the cell decides on, or across the loss of the cell that had made the first.
+        crossed |= any(it["t"] < self.created["until"] and asked_at < it["until"] for it in self.verdict.of["keys at stake"])
         self.expect("Q4", len(spares) <= crossed, f"it is {wanted}, but its label is also on {spares}")
 
     def statuses(self):
@@ -486,7 +488,7 @@ class Match:
             # A reissue that got a 503 or no answer may have been saved. The seat's generation then says so.
             codes = {call["code"] for call in self.tries("reissue") if call["seat"] == seat}
             is_reissued = 200 in codes or codes & {None, 503} and got["pass_generation"] > 0
-            player = "sub" if is_reissued else None if self.preloaded else f"p{seat}"
+            player = "sub" if is_reissued else None if self.preloaded and not self.of["sequel"] else f"p{seat}"
             self.expect(
                 "Q15",
                 got["player"] == player and (got["removed"] or got["no_show"] == (seat not in ever)),

@@ -80,7 +80,7 @@ class Nemesis:
             await wait()
             return cell.signal(node, signal.SIGCONT)
         if kind == "drain":
-            await cell.http(node, "POST", f"/v1/nodes/{node}/drain", timeout=10)
+            await cell.http(node, "POST", f"/v1/nodes/{cell.id_of(node)}/drain", timeout=10)
         if kind == "power" or kind in LOSSES and self.random.random() < 0.5:
             await cell.cut_power(node)
         else:

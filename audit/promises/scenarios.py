@@ -32,6 +32,7 @@ from seats import seats
 from sick_hosts import rot, sick_hosts
 from singles import singles
 from strangers import ODD_MATCHES, strangers
+from together import FLAGS_OF_TOGETHER, plan_together, together
 from transfers import transfers
 from upgrade import start_old, upgrade
 
@@ -507,4 +508,7 @@ SCENARIOS = {
     "churn": Scenario(churn, 7, 1, 80, **STRICT),
     "seats": Scenario(seats, 5, 1, 90),
     "forks": Scenario(forks, 5, 1, 240, prepare=use_tls_store),
+    "together": Scenario(
+        together, 8, 2, 220, load=150, flags=FLAGS_OF_TOGETHER, cells=2, hosts_change=True, prepare=plan_together
+    ),
 }

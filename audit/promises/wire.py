@@ -17,9 +17,15 @@ SPEC_NUMBERS = (
 SIGNAL = 15
 OF_THE_BACKEND = "Assigned", "BackendInput"
 ANY_TURN = 2**32 - 1
-CUT_OFF, NONE_KEPT = "cut off: ", "none of its turns was kept"
+CUT_OFF, NONE_KEPT, CELL_LOST = "cut off: ", "none of its turns was kept", "the store has nothing of this match"
 
 Turn = namedtuple("Turn", "n inputs events raw")
+
+
+def is_denial(call):
+    """Whether the API said that nothing is left of a match."""
+    error = call.get("error", "")
+    return call["code"] == 404 or NONE_KEPT in error or call["code"] == 409 and CELL_LOST in error
 
 
 def varint(value):
@@ -128,25 +134,27 @@ def split_frames(data):
         return frames, data[used:]
 
 
+def read_item(reader, inputs, events):
+    if (tag := reader.u8()) == 0:
+        return inputs.append((reader.u8(), reader.varint(), reader.sized()))
+    if tag in (3, 4):
+        reader.take(tag == 3)  # the seat
+        return events.append((OF_THE_BACKEND[tag - 3], reader.sized().hex()))
+    name, value = EVENTS[reader.u8()], None
+    if name == "Diverged":
+        value = [reader.varint(), reader.u8(), reader.hashes()]
+    elif name == "Ended":
+        value = reader.hashes()
+    elif name not in ("Paused", "Resumed", "SnapshotDue"):
+        value = reader.u8()
+    events.append((name, value))
+
+
 def read_turn(raw):
     reader, inputs, events = Reader(raw[:-8]), [], []
     n = reader.varint()
     while reader.left():
-        if (tag := reader.u8()) == 0:
-            inputs.append((reader.u8(), reader.varint(), reader.sized()))
-            continue
-        if tag in (3, 4):
-            reader.take(tag == 3)  # the seat
-            events.append((OF_THE_BACKEND[tag - 3], reader.sized().hex()))
-            continue
-        name, value = EVENTS[reader.u8()], None
-        if name == "Diverged":
-            value = [reader.varint(), reader.u8(), reader.hashes()]
-        elif name == "Ended":
-            value = reader.hashes()
-        elif name not in ("Paused", "Resumed", "SnapshotDue"):
-            value = reader.u8()
-        events.append((name, value))
+        read_item(reader, inputs, events)
     return Turn(n, inputs, events, raw)
 
 
