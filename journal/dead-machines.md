@@ -19,6 +19,8 @@ A host that never heard it has no say, or a cell that keeps growing would remove
 We first took it that whatever `decommission` accepts is safe for the cell to do. But an operator knows that a host has stopped. Two hosts that were cut off one after the other
 had parted, then met and made matches, and the rest removed both. So the cell removes no host while another is silent too, unless that one's loss is accepted or it has been emptied.
 
+Those exceptions lost matches too. [last-copies.md](last-copies.md) has the rule that replaced them.
+
 The wait is 15 minutes, because a server's reboot can take ten. Replicas are rebuilt after one, so the wait costs no safety.
 A removed host that returns stops, and says to empty its disk. It could have emptied that itself, but it cannot tell this removal from an operator's, which a reboot must not undo.
 

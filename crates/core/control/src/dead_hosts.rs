@@ -32,7 +32,8 @@ impl Inquiry {
     /// Whether the cell should decommission the host by itself.
     ///
     /// That takes all that its removal will, so a host that is still needed stays a full member, and can return.
-    /// An operator who removes a host knows that it has stopped. The cell does not, so it also needs the host to be alone.
+    /// An operator who removes a host knows that it has stopped, and whether another was restored from a backup. The cell
+    /// does not, so it also needs the host to be alone, and every other disk to be the one that it was.
     pub fn is_abandoned(&self, patience: Duration) -> bool {
         let views = || self.evidence.views_of(self.id);
         let is_long = |it: &HostView| it.silent_for >= patience;
@@ -43,6 +44,7 @@ impl Inquiry {
             && self.evidence.cores().any(|(_, core)| core.ready)
             && self.would_three_stay()
             && !self.case().may_have_company()
+            && (self.case().changed_disks().is_empty() || self.case().has_nothing_to_lose())
             && self.objection().is_none()
     }
 

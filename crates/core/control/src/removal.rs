@@ -104,6 +104,10 @@ impl Inquiry {
             Some(Obstacle::Forgotten) => Some(format!(
                 "host {id} may hold a group that is on no other disk, because its other hosts have lost their data"
             )),
+            Some(Obstacle::Outlived(hosts)) => Some(format!(
+                "host {id} may hold a group that it made with host(s) {}, which have lost their data since it was last heard",
+                listed(&hosts)
+            )),
             Some(Obstacle::OnlyLog(group)) => {
                 Some(format!("host {id} may have the only log of group {group}"))
             }

@@ -12,6 +12,7 @@ pub mod balance;
 pub mod contact;
 pub mod decisions;
 pub mod departures;
+pub mod disk_changes;
 pub mod failure_detector;
 pub mod formats;
 pub mod incarnation;

@@ -112,6 +112,7 @@ impl Host {
             last_tick: now,
             is_removed: false,
             disk_checked_by: Default::default(),
+            unsettled: (Vec::new(), now),
         }
     }
 

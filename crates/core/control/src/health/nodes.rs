@@ -84,7 +84,25 @@ fn problem(report: &NodeReport, evidence: &Evidence) -> Option<Problem> {
         ),
         NodeState::Ready => return None,
     };
-    Some(name.says(format!("{} {id} {problem}.", if is_host { "Host" } else { "Gateway" })))
+    let is_dead = name == ProblemName::HostGivenUp && report.core.is_none();
+    let advice = if is_dead { why_it_stays(id, evidence) } else { String::new() };
+    Some(name.says(format!("{} {id} {problem}.{advice}", if is_host { "Host" } else { "Gateway" })))
+}
+
+/// Says so if other hosts' disks keep the cell from removing a silent host.
+fn why_it_stays(id: NodeId, evidence: &Evidence) -> String {
+    let changed = evidence.cores().flat_map(|(_, core)| &core.departures.changed_disks);
+    let changed = BTreeSet::from_iter(changed.copied().filter(|&it| it != id));
+    let mut views = evidence.cores().flat_map(|(_, core)| &core.hosts);
+    if changed.is_empty() || views.any(|it| it.id == id && it.lost) {
+        return String::new();
+    }
+    format!(
+        " The cell will not remove it by itself, since it may have data that host(s) {} had before \
+         they rebooted or lost their disks. Start it, or, if its machine is destroyed, run `ironfield \
+         admin destroyed {id}`.",
+        listed(&Vec::from_iter(changed))
+    )
 }
 
 /// A shunned host still saves turns and votes, so it makes no other harder to spare.

@@ -335,6 +335,9 @@ pub struct DeparturesView {
     /// The hosts whose machines are destroyed. Each is also in `requested` or in `removed`.
     #[serde(default, with = "OptionalSince::<4>")]
     pub destroyed: Vec<NodeId>,
+    /// The hosts that have rebooted or been declared lost since the cell was last whole.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub changed_disks: Vec<NodeId>,
 }
 
 /// One host, as another sees it.

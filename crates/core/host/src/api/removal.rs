@@ -35,6 +35,8 @@ pub enum Obstacle {
     TooFewWouldStay,
     /// It may hold a group that its other hosts have forgotten, or that was lost with them.
     Forgotten,
+    /// It may have made a group with one of these hosts, which have lost their data since it was last heard.
+    Outlived(Vec<NodeId>),
     /// It may have the only log of this group.
     OnlyLog(GroupId),
     /// It keeps files of this sealed group, which may have turns that the archive lacks.
@@ -102,7 +104,13 @@ impl RemovalCase<'_> {
             return Some(Obstacle::Forgotten);
         }
         // Hosts that have forgotten a group may know its name, and no longer who is in it.
-        views.iter().find(|it| it.replicas.is_empty()).map(|it| Obstacle::OnlyLog(it.id))
+        if let Some(view) = views.iter().find(|it| it.replicas.is_empty()) {
+            return Some(Obstacle::OnlyLog(view.id));
+        }
+        let is_sound = |core: &&Overview| !core.is_in_doubt && core.record_wait.is_none();
+        let mut lost = self.changed_disks();
+        lost.retain(|host| own.is_none() && !self.cores.get(host).is_some_and(is_sound));
+        (!lost.is_empty()).then_some(Obstacle::Outlived(lost))
     }
 
     /// The call that removes the host, unless something has been decided about it since these answers.
@@ -124,6 +132,18 @@ impl RemovalCase<'_> {
     pub fn may_have_company(&self) -> bool {
         let is_out = |&it: &NodeId| self.is_seen(it, |it| it.lost) || self.is_vacated(it);
         !self.silent().iter().all(is_out)
+    }
+
+    /// The other hosts whose disks may have [changed](crate::cell::disk_changes) since this one was last heard. Nobody
+    /// can tell of a host that answers, but that no other hears yet.
+    pub fn changed_disks(&self) -> Vec<NodeId> {
+        let is_unheard = |&host: &NodeId| {
+            let others = self.cores.iter().filter(|it| *it.0 != host);
+            !others.flat_map(|(_, core)| &core.hosts).any(|it| it.id == host && it.heard)
+        };
+        let recorded = self.cores.values().flat_map(|core| &core.departures.changed_disks);
+        let all = recorded.copied().chain(self.cores.keys().copied().filter(is_unheard));
+        Vec::from_iter(BTreeSet::from_iter(all.filter(|&it| it != self.host)))
     }
 
     /// Whether every other host that answered has the command to decommission it.

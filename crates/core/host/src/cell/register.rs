@@ -9,6 +9,7 @@ use crate::cell::admissions::Admissions;
 use crate::cell::ages::Ages;
 use crate::cell::decisions::{Decisions, Verdict};
 use crate::cell::departures::Departures;
+use crate::cell::disk_changes::DiskChanges;
 use crate::cell::incarnation::{Incarnation, Incarnations};
 use crate::cell::sealed_holdings::SealedHoldings;
 use crate::cell::untraced::Untraced;
@@ -48,6 +49,8 @@ pub struct Register {
     /// The groups, sealed or given up, that the results feed has an event for.
     #[serde(default, with = "OptionalSince::<4>")]
     pub announced_seals: BTreeSet<GroupId>,
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub disk_changes: DiskChanges,
 }
 
 /// The group that holds the cell's idempotency keys.
@@ -88,6 +91,14 @@ impl Register {
         self.decisions.on_heard(host);
     }
 
+    /// Notes an incarnation of that host. One that is not admitted has no replica, or its loss is known already.
+    pub fn note_incarnation(&mut self, host: NodeId, incarnation: Incarnation) {
+        if incarnation > self.incarnations.of(host) && self.admissions.has(host) {
+            self.disk_changes.note(host, incarnation);
+        }
+        self.incarnations.merge([(host, incarnation)]);
+    }
+
     /// Adds what another copy of this cell's register knows.
     pub fn merge(&mut self, other: Register) {
         self.founding = self.founding.or(other.founding);
@@ -95,7 +106,14 @@ impl Register {
         if other.key_group.as_ref().map(rank) > self.key_group.as_ref().map(rank) {
             self.key_group = other.key_group;
         }
-        self.incarnations.merge(other.incarnations.iter());
+        for (host, incarnation) in other.incarnations.iter() {
+            // A removal also ends a host's incarnation, and its admission with it.
+            match other.admissions.has_had(host) && !other.admissions.has(host) {
+                true => self.incarnations.merge([(host, incarnation)]),
+                false => self.note_incarnation(host, incarnation),
+            }
+        }
+        self.disk_changes.merge(other.disk_changes);
         for (host, incarnation) in other.first_heard {
             self.first_heard.entry(host).or_insert(incarnation);
         }
@@ -133,9 +151,10 @@ impl Register {
             sealed_holdings,
             zones,
             announced_seals,
+            disk_changes,
         } = self;
         (departures, disbanded_after_holds) != (&other.departures, &other.disbanded_after_holds)
-            || *announced_seals != other.announced_seals
+            || (announced_seals, disk_changes) != (&other.announced_seals, &other.disk_changes)
             || (sealed_holdings, zones) != (&other.sealed_holdings, &other.zones)
             || (founding, key_group, incarnations, sealed)
                 != (&other.founding, &other.key_group, &other.incarnations, &other.sealed)

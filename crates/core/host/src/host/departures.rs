@@ -1,6 +1,7 @@
 //! How a host leaves its cell for good, and how another comes to have its id.
 
 use crate::api::call::{DeparturesView, Health, Refusal};
+use crate::cell::SETTLED_AFTER;
 use crate::cell::decisions::Verdict;
 use crate::cell::departures::Removal;
 use crate::cell::incarnation::Incarnation;
@@ -96,6 +97,33 @@ impl Host {
         }
     }
 
+    /// Notes the disks that are known to have lost data. In format 3 no copy of the register keeps that, so it is repeated.
+    pub(super) fn note_lost_disks(&mut self) {
+        let has_forgotten = self.cx.wal.doubt().is_some_and(|it| it.loss != Loss::Unconfirmed);
+        let Register { incarnations, decisions, disk_changes, .. } = &mut self.cx.cell.register;
+        for (host, incarnation) in incarnations.iter() {
+            if decisions.verdict(host) == Verdict::Lost
+                || host == self.cx.config.id && has_forgotten
+            {
+                disk_changes.note(host, incarnation);
+            }
+        }
+    }
+
+    /// Settles the [changes of disks](crate::cell::disk_changes) once the cell has been whole for a while since.
+    pub(super) fn settle_disk_changes(&mut self) {
+        self.note_lost_disks();
+        let (cell, now) = (&mut self.cx.cell, self.cx.now);
+        let changes = Vec::from_iter(cell.register.disk_changes.unsettled());
+        if changes != self.unsettled.0 {
+            self.unsettled = (changes, now);
+        } else if now - self.unsettled.1 >= SETTLED_AFTER && cell.has_led_replicas_everywhere(now) {
+            for (host, incarnation) in changes {
+                cell.register.disk_changes.settle(host, incarnation);
+            }
+        }
+    }
+
     /// Has the register say whether this host has evidence to archive, so that it is not removed once it has stopped.
     pub(super) fn declare_evidence(&mut self) {
         if let Some((has_some, names)) = &self.has_evidence {
@@ -122,6 +150,7 @@ impl Host {
             requested: Vec::from_iter(BTreeSet::from_iter(departures.requested().chain(leaving))),
             destroyed: destroyed().collect(),
             removed: departures.removed().collect(),
+            changed_disks: self.cx.cell.register.disk_changes.unsettled().map(|it| it.0).collect(),
             possible_partners: silent.filter(|_| self.is_admitted()).map(partners).collect(),
             needed_for_seals: sealed_holdings
                 .needed(|it| !self.cx.cell.is_lost(it) && !departures.is_removed(it)),

@@ -81,6 +81,7 @@ impl Host {
             // has withdrawn the loss.
             cell.fence(host);
             cell.revoke_admissions();
+            self.note_lost_disks();
         }
         Ok(())
     }

@@ -40,7 +40,7 @@ impl Host {
             }
             return false;
         }
-        register.incarnations.merge([(from, sender.incarnation)]);
+        register.note_incarnation(from, sender.incarnation);
         register.first_heard.entry(from).or_insert(sender.incarnation);
         register.on_heard(from);
         self.disk_checked_by.extend(matches!(message, PeerMessage::Register(_)).then_some(from));

@@ -2,6 +2,7 @@
 
 use crate::api::call::{CallId, Refusal};
 use crate::cell::balance::players::PlayerBalance;
+use crate::cell::incarnation::Incarnation;
 use crate::cell::moves::LedGroup;
 use crate::context::Context;
 use crate::group::vintage::WholeMarks;
@@ -40,6 +41,8 @@ pub struct Host {
     pub(super) is_removed: bool,
     /// The hosts whose registers this run has seen, and which would have shown that its disk is old.
     pub(super) disk_checked_by: BTreeSet<NodeId>,
+    /// The changes of disks that are not settled, and since when this run has known of just those.
+    pub(super) unsettled: (Vec<(NodeId, Incarnation)>, Time),
 }
 
 /// The `Allocate` calls that are waiting for a place.

@@ -137,6 +137,13 @@ impl Host {
         }
     }
 
+    /// A copy of the disk, which a reboot has parted from its restart marker.
+    pub fn backup(&self) -> Disk {
+        let Disk { batches, segments, founding, .. } = &self.disk;
+        let (batches, segments) = (batches.clone(), segments.clone());
+        Disk { batches, segments, founding: *founding, ..Disk::default() }
+    }
+
     pub fn crash(self) -> Disk {
         self.disk.files.iter().for_each(|files| self.membership.save(files.path()).unwrap());
         self.disk

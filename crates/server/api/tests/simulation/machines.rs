@@ -6,7 +6,7 @@ use crate::host::Disk;
 use crate::world::{self, Cell, HOSTS, Outcome, World, ms};
 use crate::{simulate, sweep};
 use futures_util::future::join_all;
-use ironfield_protocol::api::{Cluster, Created, Joined};
+use ironfield_protocol::api::{Cluster, Joined};
 use ironfield_protocol::{GroupId, NodeId};
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,7 +57,7 @@ fn note_doomed(cell: &mut Cell, groups: &mut BTreeMap<GroupId, (u64, bool, Vec<N
     }
 }
 
-fn destroy(world: &World, machines: &[NodeId]) {
+pub fn destroy(world: &World, machines: &[NodeId]) {
     world.note(format_args!("machines {machines:?} are destroyed"));
     let mut cell = world.lock();
     machines.iter().for_each(|&it| cell.stop(it, world.now()));
@@ -67,7 +67,7 @@ fn destroy(world: &World, machines: &[NodeId]) {
 }
 
 /// Starts a new machine, which asks any host for its id.
-async fn launch(world: &World) -> NodeId {
+pub async fn launch(world: &World) -> NodeId {
     let id = loop {
         let answer = ask(world, "POST /v1/nodes/join", None, json!({ "is_host": true })).await;
         match answer.json::<Joined>() {
@@ -97,7 +97,7 @@ async fn scale(world: World) {
     }
 }
 
-async fn say_destroyed(world: &World, host: NodeId) {
+pub async fn say_destroyed(world: &World, host: NodeId) {
     while ask(world, &format!("POST /v1/nodes/{host}/destroyed"), None, Value::Null).await.status
         != 200
     {
@@ -105,7 +105,7 @@ async fn say_destroyed(world: &World, host: NodeId) {
     }
 }
 
-async fn members(world: &World) -> Vec<NodeId> {
+pub async fn members(world: &World) -> Vec<NodeId> {
     loop {
         if let Some(cell) = ask(world, "GET /v1/cluster", None, Value::Null).await.json::<Cluster>()
         {
@@ -115,13 +115,13 @@ async fn members(world: &World) -> Vec<NodeId> {
     }
 }
 
-async fn make_matches(world: &World) {
+pub async fn make_matches(world: &World) {
     let users = clients::start(world, false);
     sleep(ms(10_000)).await;
     drop(users);
 }
 
-async fn end_well(world: &World) -> Outcome {
+pub async fn end_well(world: &World) -> Outcome {
     clients::await_health(world).await;
     clients::check_every_match(world).await;
     world.finish()
@@ -278,43 +278,5 @@ fn a_crowd_that_joins_at_once_through_every_host_gets_no_id_twice() {
         world.lock().is_stormy = false;
         assert!((80..=100).contains(&ids.len()), "{}", ids.len());
         assert_eq!(BTreeSet::from_iter(&ids).len(), ids.len());
-    });
-}
-
-/// Cuts hosts 1 and 2 off, the second once the cell does without the first, and has the two make a match. The partition
-/// heals long after the cell's patience has run out.
-fn play_apart(meanwhile: impl AsyncFnOnce(&World)) {
-    simulate(0, async {
-        let cell = Cell { remove_after: ms(60_000), ..Cell::default() };
-        let (world, _keys) = world::start(Handle::current(), cell).await;
-        make_matches(&world).await;
-        for count in 1..=2 {
-            world.cut_off(HOSTS[..count].iter().copied().collect());
-            sleep(ms(25_000)).await;
-        }
-        let made = ask_host(&world, HOSTS[0], "POST /v1/matches", None, json!({})).await;
-        let line = format!("GET /v1/matches/{}", made.json::<Created>().unwrap().status.id);
-        meanwhile(&world).await;
-        sleep(ms(90_000)).await;
-        world.cut_off([].into());
-        sleep(ms(30_000)).await;
-        assert!(world.lock().hosts.contains_key(&HOSTS[1]), "its last copy was removed");
-        assert_eq!(ask_host(&world, HOSTS[4], &line, None, Value::Null).await.status, 200);
-        assert_eq!(world.finish().violation, None);
-    });
-}
-
-#[test]
-fn two_hosts_that_are_cut_off_in_turn_keep_the_matches_that_they_make_together() {
-    play_apart(async |_| ());
-}
-
-#[test]
-#[should_panic(expected = "its last copy was removed")]
-fn a_host_that_is_cut_off_keeps_the_matches_that_it_made_with_one_that_is_then_destroyed() {
-    play_apart(async |world| {
-        destroy(world, &[HOSTS[0]]);
-        let line = format!("POST /v1/nodes/{}/destroyed", HOSTS[0]);
-        assert_eq!(ask_host(world, HOSTS[4], &line, None, Value::Null).await.status, 200);
     });
 }

@@ -6,6 +6,7 @@
 //!
 //! `IRONFIELD_SEEDS=100..200` plays other seeds. With a single one, the servers' log is printed too.
 
+mod apart;
 mod clients;
 mod host;
 mod lost_cell;

@@ -1,0 +1,33 @@
+# What proves that a silent host has the last copy of nothing
+
+**The problem.** Two hosts of five were partitioned, and a backend made matches through them. One was destroyed, and the cell removed the other after 15 minutes, with the only copy.
+`decommission` did the same, and so did a wiped disk in place of the destroyed one. The control plane's simulation shows each case, in `apart.rs`.
+
+The check rested on two beliefs, and both were false:
+
+- "One host that has forgotten a group hides nothing, since the group's third host reports it." A group that two hosts found has an absent third voter, which may never hear of it.
+- "Two hosts that have parted share no group until one of them saves more." They do not, but the cell learns what they have saved only from them.
+
+## The fact that proves it
+
+Whatever is saved is on two disks. So if every other disk is still there, answers, and does not name the host, the host has the last copy of nothing.
+A disk may have gone if its host has a new incarnation, which a wipe, a restore, a reboot and an accepted loss all give it. That stops mattering once every host has been heard since with a leader for each
+of its replicas, because each group then has two live copies again. The register records both events for each host.
+
+| Option | Why not, or why |
+|---|---|
+| Hosts that hear no majority found no group | For 450 ms after a partition they still believe that they hear one, and the far side may be the majority. It would also stop creates on two hosts of four |
+| A host that still writes to the store is not dead | A partition may cut the store off too, and a host may die after it has made the matches |
+| Compare how long each host has been silent | The partner may have been cut off long before. And the durations are lost when the others restart |
+| Keep the changed disks in each host's memory | A rolling restart would forget them, or else would stop every removal |
+| Record the incarnations that the whole cell has seen | A new machine's first incarnation is then a change too, and every replacement of a dead host would stop its removal |
+| **Record each change of an admitted host's disk, until the cell has been whole** | Chosen. It is one entry a host, and a new host is not admitted yet, even under a used id |
+
+The cell counts a plain reboot as a change, since a backup looks the same if the store was out of reach when it was made. `decommission` does not, as in the last release: an operator knows whether a backup was restored.
+
+## The cost
+
+If a second host reboots or loses its disk between a death and the removal, that removal needs a command, and `health` names it. With a monthly reboot of five other hosts, that is one death in 600.
+A cloud that reports destroyed machines gives that command by itself.
+
+In a cell that still runs format 3, the record is only in memory. Accepted losses and wiped disks are noted again after a restart, and a reboot is not.
