@@ -279,6 +279,7 @@ impl Host {
     pub fn stats(&self) -> Stats {
         let minutes = self.cx.timelines.counted;
         Stats {
+            hosts_parted: self.cx.cell.register.departures.parting_count() as u64,
             playerminutes: minutes.played,
             playerminutes_rough: minutes.rough,
             playerminutes_rough_by_servers: minutes.rough_by_servers,

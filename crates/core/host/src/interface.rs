@@ -426,6 +426,8 @@ pub struct Stats {
     pub rooms_on_hold: u64,
     /// Hosts and gateways that the cell does without, because they are slow.
     pub nodes_shunned: u64,
+    /// Pairs of a host that is given up and another host that has shown that no group is on both.
+    pub hosts_parted: u64,
     pub segments_missing: u64,
     pub snapshot_cache_bytes: u64,
     /// The memory that is reserved for snapshots on their way to the archive, or taken by them.

@@ -17,7 +17,7 @@ macro_rules! named {
 
 const LEVELS: &[(&str, Read)] = named!("":
     groups_led, groups_followed, groups_recovering, groups_degraded,
-    rooms_led, rooms_followed, rooms_unarchived, rooms_on_hold, nodes_shunned, segments_missing,
+    rooms_led, rooms_followed, rooms_unarchived, rooms_on_hold, nodes_shunned, hosts_parted, segments_missing,
     snapshot_cache_bytes, unarchived_snapshot_bytes,
     oldest_result_wait_seconds, oldest_upload_wait_seconds, oldest_live_copy_wait_seconds,
 );

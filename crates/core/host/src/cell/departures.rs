@@ -90,6 +90,10 @@ impl Departures {
         keep_newer(&mut self.partings, [((host, other), ages.of(other).latest())]);
     }
 
+    pub fn parting_count(&self) -> usize {
+        self.partings.len()
+    }
+
     /// Whether either of the two has shown that no group is on both.
     pub fn have_parted(&self, one: NodeId, other: NodeId, ages: &Ages) -> bool {
         let holds = |pair: (NodeId, NodeId)| {

@@ -342,6 +342,10 @@ const GAUGES: &[Description] = &[
         "Hosts and gateways that the cell does without, because they are slow",
     ),
     (
+        "ironfield_hosts_parted",
+        "Pairs of a host that is given up and another host that has shown that no group is on both",
+    ),
+    (
         "ironfield_rooms_on_hold",
         "Matches that this host leads and that are held until their players have been heard",
     ),

@@ -116,6 +116,7 @@ fn a_removed_host_stops_on_its_old_disk_and_leaves_the_cell_well() {
 fn hosts_that_died_one_after_the_other_are_removed_with_no_loss_accepted() {
     let mut lab = a_cell_with(&[4, 5, 6]);
     let (live, archived) = (matches_on(&lab, &[4, 5, 6]), archive_a_match(&lab, "kept"));
+    let mut pairs = 0.0;
     for host in 4..=6 {
         lab.kill(host);
         lab.run_ok(1, &format!("admin give-up {host}"));
@@ -124,8 +125,11 @@ fn hosts_that_died_one_after_the_other_are_removed_with_no_loss_accepted() {
             let is_named = cell.groups.iter().any(|it| it.replicas.contains(&NodeId(host)));
             (!is_named && cell.nodes.iter().all(|it| !it.repairing_archive)).then_some(())
         });
-        // Hosts say once a second whom they have parted from, and nothing shows that.
-        std::thread::sleep(std::time::Duration::from_secs(8));
+        // The next to die must first have told the others that it has no group left with this one.
+        pairs += f64::from(3 + 6 - host);
+        until("every live host has parted from it", || {
+            (1..=3).all(|it| lab.metric(it, "ironfield_hosts_parted") >= Some(pairs)).then_some(())
+        });
     }
     for host in [5, 4, 6] {
         let line = format!("admin remove {host}");
