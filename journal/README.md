@@ -182,6 +182,7 @@ before the first release.
 | [thirty-machines](thirty-machines.md) | Two cells as a real deployment: sizing, admission, failover, power cuts and shunning. |
 | [thousand-machines](thousand-machines.md) | Slow first packets, and a procedure that fits 1,000 machines. |
 | [dress-rehearsal](dress-rehearsal.md) | Bots that may leave a starved machine, the rule for their own times, the size of a cell, and the stores. |
+| [run-on-1000](run-on-1000.md) | The questions for the largest run, and why it was not made. |
 | [a-machines-share](a-machines-share.md) | What a two-core machine's share of the league costs, by thread and by packet, and what cut it. |
 | [one-core-runs](one-core-runs.md) | The league on up to 100 one-core machines, which carried 35% of their share. |
 | [deployment](deployment.md) | The runbook's commands are run as written, under systemd and in a container. |
