@@ -32,7 +32,7 @@ There were three runs of 100 s, one after another on the same 20 machines, with 
 | 2 | 162, 0 | 150, 26% | 456, 25% |
 | 3 | 128, 0 | 128, 19% | 205, 27% |
 | The median of all 20 machines | 141 | 143 | 205 |
-| Machines over 200 ms | 3 | 3 | 11 |
+| Machines over 200 ms | 3 | 3 | 12 |
 
 The first run's whole p99 was 398 ms, and 130.0 under the rule for starved bots. Stolen time differed from run to run, and four cells are few.
 
@@ -40,7 +40,7 @@ The first run's whole p99 was 398 ms, and 130.0 under the rule for starved bots.
 - **Wrong guess: these machines are late all the time.** After the ramp-up, 15 of 20 had a mean lateness of 5 or less. But 18 were slow at some time during the ramp-up, and that is mostly what made them count as unsteady.
   So a five-minute memory fits this test's length by luck. The first build would have kept real players for five minutes on the machine of cell 0, whose peers were sound by then.
 - **Moving off a machine that stays starved helps its own players.** That machine's p99 was 1,123 ms with its clients and 630 without, at 55% stolen both times. Its peers went from 114-146 to 124-216.
-- **The two settings showed no gain** that four cells could tell from noise.
+- **The two settings did not move the p99.** Servers used 0.372 cores with them and 0.394 without, which four cells can hardly tell from noise.
 
 The 45 s were chosen by replaying the first run's beats. The replay cannot show what the moves would have done to the peers.
 
