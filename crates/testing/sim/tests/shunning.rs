@@ -256,3 +256,15 @@ fn only_lasting_starvation_moves_clients_to_machines_that_have_lately_been_slow_
     let (passing, lasting) = (away(10_000), away(52_000));
     assert!(passing < 10 && lasting > 30, "{passing} and {lasting}");
 }
+
+#[test]
+fn a_slow_link_moves_no_client_to_machines_that_have_lately_been_slow() {
+    cov_mark::check_count!(client_moved_off_a_slow_path, 0);
+    let mut cell = Scenario { edges: vec![3, 4, 5], heal_at: ms(60_000), ..small_cell(3, 0) };
+    cell.matches[0].players = vec![Behaviour::Honest; 8];
+    cell.matches[0].spec.seats = 8;
+    cell.faults = vec![starve(3000, 70, 4, 3000), starve(3000, 70, 5, 3000)];
+    let swing = |at| fault(at, Fault::SlowLink(ms(380)), Target::Machine(3), 2000);
+    cell.faults.extend((30_000..60_000).step_by(3000).map(swing));
+    play(&cell);
+}

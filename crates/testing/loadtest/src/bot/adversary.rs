@@ -263,3 +263,38 @@ fn upload_frames(turn: TurnNumber, state: &[u8]) -> Vec<u8> {
     }
     frames
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ironfield_protocol::{CellId, GroupId, MatchId, Pass, Seat};
+
+    /// How many divergences a forger has missed that forged turn `wrong` of a match created with 6,000 turns.
+    fn missed(wrong: TurnNumber, played: TurnNumber) -> usize {
+        let plan = crate::plan::tests::plan(
+            "matches = [{ name = 'ladder', players = { 2 = 1.0 }, age_turns = [6000, 6000] }]
+             misbehave = [{ share = 1.0, players = 1, kind = 'forged_snapshot' }]",
+        );
+        let (key, mut counts) = (MatchKey::first(0), Counts::default());
+        let match_plan = Arc::new(plan.match_plan(key));
+        let pass = Pass {
+            match_id: MatchId::new(CellId(0), GroupId([1; 6]), 1),
+            seat: Some(Seat(1)),
+            occupancy: None,
+            ticket: String::new(),
+            edges: Vec::new(),
+            caches: Vec::new(),
+        };
+        let spec = BotSpec { match_plan, pass, visit: None, recorded: false, incarnation: 0 };
+        let mut forger = Adversary::of(&spec).unwrap();
+        forger.plant(wrong);
+        forger.settle(played, key, &mut counts);
+        counts.divergences.len()
+    }
+
+    #[test]
+    fn a_flag_is_overdue_only_among_the_turns_that_follow_a_matchs_creation() {
+        assert_eq!([missed(4800, 6000), missed(4800, 6041)], [0, 1]);
+        assert_eq!([missed(6600, 6640), missed(6600, 6641)], [0, 1]);
+    }
+}
