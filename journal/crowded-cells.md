@@ -53,6 +53,16 @@ The 45 s were chosen by replaying the first run's beats. The replay cannot show 
 
 **The price.** For five minutes after most of a cell has been slow, a starved machine's players stay late for 45 s instead of 2, and for as long as its peers keep having slow spells. Nothing was measured with remote players.
 
+## Hosts without edges
+
+The simulator's overload seeds 51002505 and 51003286 had five hosts, of which three had edges. The other two were never late, so two of the three edges were shunned, and the cell did not recover in time.
+A node with an edge is now compared only with peers that have one. Both seeds pass, though the first still has two verdicts.
+
+## What the bots cost
+
+Stolen time does not explain why they cost more than on 500 machines. Where under 3% was stolen, they used 0.17 cores then and 0.25 in the rehearsal's control. Every bot now keeps a standby on another machine,
+where nine in ten had none. That is only a guess at the cause, since a local comparison was spoilt by other load.
+
 ## A false report of P17
 
 The first two runs reported that turn 4,800 of a forged match had diverged with no flag. That match is created with 6,000 turns, and none of its bots played a later one, probably because one on the starved machine was still replaying.

@@ -268,3 +268,10 @@ fn a_slow_link_moves_no_client_to_machines_that_have_lately_been_slow() {
     cell.faults.extend((30_000..60_000).step_by(3000).map(swing));
     play(&cell);
 }
+
+/// Three of five hosts have edges, which are all overloaded. The other two are never late.
+#[test]
+fn hosts_without_edges_do_not_make_overloaded_edges_seem_slow() {
+    play(&Scenario::with_overload(51_002_505));
+    assert_eq!(play(&Scenario::with_overload(51_003_286)).get(VERDICTS), 0);
+}

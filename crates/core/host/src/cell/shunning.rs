@@ -183,11 +183,23 @@ impl Shunning {
         let lasts = |it: &Range<Time>| now - it.end < SPELL_BREAK && it.end - it.start >= LASTING;
         let span = if self.spells.get(&node).is_some_and(lasts) { LASTING } else { UNSTEADY_FOR };
         let was_slow = |peer: &NodeId| self.spells.get(peer).is_some_and(|it| now - it.end < span);
-        median(&nodes.peers(node, &self.shunned), |peer| was_slow(peer).into()) > 0
+        median(&self.comparable_peers(node, nodes), |peer| was_slow(peer).into()) > 0
     }
 
     fn worst(&self, node: &NodeId) -> u8 {
         self.worst.get(node).map_or(0, |it| it.0)
+    }
+
+    /// A node with an edge is compared with the peers that have one, if any do, since only those could take its clients.
+    fn comparable_peers(&self, node: NodeId, nodes: &Nodes) -> Vec<NodeId> {
+        let has_edge = |node: &NodeId| {
+            self.reports.keys().any(|(of, thread)| of == node && *thread != Thread::Replica)
+        };
+        let mut peers = nodes.peers(node, &self.shunned);
+        if has_edge(&node) && peers.iter().any(has_edge) {
+            peers.retain(has_edge);
+        }
+        peers
     }
 
     fn is_slow(&self, node: NodeId, nodes: &Nodes) -> bool {
@@ -195,7 +207,7 @@ impl Shunning {
         let lateness = if self.is_shunned(node) { 2 * lateness } else { lateness };
         lateness >= SLOW_FROM
             && lateness
-                >= TIMES_AS_LATE * median(&nodes.peers(node, &self.shunned), |it| self.worst(it))
+                >= TIMES_AS_LATE * median(&self.comparable_peers(node, nodes), |it| self.worst(it))
     }
 
     /// Whether a node has just fallen silent, other than one that is only slow to report.
