@@ -235,7 +235,7 @@ pub enum ToHost<'a> {
     /// A player's game says that it has been this many turns behind. It is ignored unless this feed holds the seat.
     Lag { needs: Needs<4>, feed: FeedId, seat: Seat, turns: u16 },
     /// How promptly this edge's thread runs. It goes to the hosts of its own cell, with each ping.
-    /// `player_turns` counts the turns that it has ever written to players.
+    /// `player_turns` counts the turns that it has ever written to players, but for those who were catching up.
     Beats { needs: Needs<4>, beats: Beats, player_turns: u64 },
 }
 

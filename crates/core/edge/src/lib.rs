@@ -86,6 +86,8 @@ pub struct Edge {
     alternatives: alternatives::Alternatives,
     /// The players that have yet to be told of a new home, each with the serial number of its claim.
     rehoming: Vec<(ConnId, u64, NodeId)>,
+    /// How many of the turns written to players were old ones, which are no lasting load.
+    turns_caught_up: u64,
     advice: advice::Advice,
     lines: client::lines::Lines,
     draining: bool,
@@ -125,6 +127,7 @@ impl Edge {
             pairing: pairing::Pairing::default(),
             alternatives: alternatives::Alternatives::default(),
             rehoming: Vec::new(),
+            turns_caught_up: 0,
             advice: advice::Advice::default(),
             lines: Default::default(),
             draining: false,

@@ -22,6 +22,9 @@ use ironfield_protocol::{InputSeq, NodeId, PackedDigest, Time, TurnNumber, frame
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+/// A player that is written older turns than this many is catching up.
+const LIVE_TURNS: u32 = 16;
+
 /// The size at which a bulk write stops growing. It is also the most that a driver holds for a client
 /// whose socket is full, give or take one message.
 const BULK_WRITE_BYTES: usize = 48 * 1024;
@@ -195,6 +198,8 @@ impl Edge {
             (&client.role, before, after)
         {
             self.counts.player_turns += u64::from(until - from);
+            let live_from = feed.ring.next().saturating_sub(LIVE_TURNS);
+            self.turns_caught_up += u64::from(until.min(live_from).saturating_sub(from));
             // The leader has only the links of its last turns.
             if feed.hold != 0
                 && let Some((_, Some(link))) = player.came_with.filter(|it| it.0 == from)

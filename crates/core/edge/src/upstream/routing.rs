@@ -90,10 +90,11 @@ impl Edge {
             matches!(state, Some(ConnState::Admitted(client)) if client.since == since)
         };
         let (beats, home) = (self.beats_to_report(), self.settings.cell);
+        let live_turns = self.counts.player_turns - self.turns_caught_up;
         if self.beats.take_news() {
             self.upstreams
                 .values_mut()
-                .for_each(|upstream| upstream.report(beats, self.counts.player_turns, home));
+                .for_each(|upstream| upstream.report(beats, live_turns, home));
         }
         for (&host, upstream) in &mut self.upstreams {
             if upstream.is_dead(now) {
@@ -107,7 +108,7 @@ impl Edge {
             }
             let is_own = Some(host) == self.settings.own_host;
             if upstream.ping(now, self.settings.cell) {
-                upstream.report(beats, self.counts.player_turns, home);
+                upstream.report(beats, live_turns, home);
             }
             let is_vouched_for = now < self.routing.vouched_for_until
                 && upstream.cell == self.settings.cell

@@ -271,6 +271,23 @@ fn a_turn_that_is_held_for_the_next_goes_in_time_if_none_comes() {
     }
 }
 
+/// The hosts would otherwise move players away from it for good, because one has once joined a long match.
+#[test]
+fn a_thread_does_not_report_a_joiners_old_turns_as_its_load() {
+    let mut rig = Rig::new();
+    rig.save_empty(5000);
+    let player = rig.player(0, 0);
+    rig.play(100);
+    rig.wait_ms(500);
+    assert_eq!(rig.clients[player].turns(), run(0..5100));
+    let reports = rig.hosts[0].all_received().filter_map(|message| match message {
+        ToHost::Beats { player_turns, .. } => Some(player_turns),
+        _ => None,
+    });
+    let reported = reports.last().unwrap();
+    assert!((100..=120).contains(&reported), "{reported}");
+}
+
 /// The hosts shun no node if its peers say that they are full.
 #[test]
 fn an_idle_thread_reports_itself_full_while_it_is_short_of_packets() {

@@ -1,6 +1,6 @@
 //! Which edges send players to which.
 //!
-//! Each edge thread reports how many turns it has written to players. A node is compared only with its own kind, since
+//! Each edge thread reports how many live turns it has written to players. A node is compared only with its own kind, since
 //! passes send players to gateways first, and to hosts that avoid leading last. Its fair share is in proportion to its threads.
 
 use crate::ids::EdgeId;
