@@ -57,3 +57,11 @@ The patch changes the timing of every simulation, and two of the simulator's 220
 | A standby's answer needs no acknowledgement | 7% of the packets between machines here, and 2% of a full core. Both ends of the transport would have to agree |
 | A host tells its edges when it will close, so that they write once for each cohort | 40 writes a second to each host instead of 150, so somewhat more than the longer batch gains. An edge that is starved at that moment would make a whole period's inputs late |
 | The SDK reads a socket once and not twice | The second read finds everything in the cache. We guess 2% of the bots |
+
+## Matches on a core, once more
+
+One profile of 0b6e0ff8's release build, at 700 matches on each pinned core of the same busy machine, found [what the earlier ones had](where-the-time-goes.md#a-match-turn-on-a-full-core).
+The edge thread had 58% of the samples. 17% were the one instruction that interrupts the bots' cores, and the largest function of ours had 1.2%. The run itself broke P10, since its bots were seconds late.
+
+Our own code is about 23 of a match-turn's 103 µs on sockets, and 1.2 times the matches means 17 fewer. Huge pages would give about 6, and the standbys' acknowledgements about 2. We know of nothing else, so nothing was built.
+One idea is untried. Cohorts reserve 80% of the period, so on a core that is over 80% busy, those that lie side by side queue behind each other. A larger share might lower the p99 there.
