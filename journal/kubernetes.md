@@ -35,3 +35,11 @@ In one run on a busy machine, 300 players behind three gateways played through g
 No promise broke, and the failover's longest gap was 244 ms. The dead machine's pod moved 49 s after its Node was deleted, of which 42 were Kubernetes' wait to delete the pod.
 
 We first expected the pod to move to any free machine. It stayed `Pending` until its own zone had one, which is what the spread over zones asks for.
+
+## Settings that are off
+
+| Setting | Gains | Why it is off |
+|---|---|---|
+| `privateHosts` | No pass names a machine that holds replicas | Each cell then needs two more machines, as gateways |
+| `host.ephemeral` | A dead machine's pod moves by itself | Deleting most of a cell's pods at once would lose their live matches |
+| `store.hostNetwork` | Hosts reach the store where machines cannot reach pods | The store takes a port of its machine |

@@ -14,7 +14,7 @@ serviceAccountAnnotations: {}
 clientAddress: ""
 
 # Whether players reach only gateways, so that no pass names a machine that holds replicas. Turn it on for the internet.
-# It is off only because each cell then needs two gateways or more, which are machines of their own.
+# It is off only because each cell then needs two gateways or more, which are machines of their own (journal/kubernetes.md).
 privateHosts: false
 
 # Each cell, under its number. With `gatewaysMax`, the gateways scale by their processor time, from `gateways` up.
@@ -37,6 +37,7 @@ host:
   settings: {}
   # Whether a host's data lasts only as long as its pod. A pod whose machine has died can then move, which one with a local
   # volume cannot. It is off because deleting most of a cell's pods at once would then lose their live matches.
+  # Turn it on where dead machines do not come back (journal/kubernetes.md).
   ephemeral: false
   storage: 100Gi
   storageClassName: ""
@@ -48,6 +49,7 @@ host:
 # The store of the cells that have no `archive` setting. Its volume has the only copy of their replays and results.
 store:
   # Turn this on if the hosts, which use their machines' network, cannot reach that of pods.
+  # It is off because the store then takes a port of its machine (journal/kubernetes.md).
   hostNetwork: false
   storage: 100Gi
   storageClassName: ""

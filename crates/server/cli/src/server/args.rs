@@ -129,6 +129,8 @@ pub struct NodeArgs {
     pub edge_memory_mib: Option<u32>,
     /// How UDP packets leave: socket, packet (AF_PACKET) or raw (AF_XDP where it can). The last two cost less, need
     /// CAP_NET_RAW and bypass this machine's firewall [default: socket]
+    // This and the next are off because of those privileges. Turn them on where processor time limits an edge: together
+    // they carry 1.2 to 2 times the matches (journal/raw-sender.md, journal/xdp.md).
     #[arg(long, value_name = "KIND", help_heading = "Tuning")]
     pub udp_sender: Option<ironfield_server_net::UdpSender>,
     /// Take players' UDP packets from this network device with XDP; may be repeated. It costs less, needs CAP_BPF and
