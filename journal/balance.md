@@ -74,7 +74,40 @@ All were found in the simulator.
 | Off | 2 | 188; 115 to 121 | 339 | 0 |
 | On | 33 | 372; 130 to 295 | 412 | 13 |
 
-Other tenants spoiled the first pair, and took some time from the last run, so this is one pair and no proof. It agrees with [an earlier run](moves-and-searches.md#the-last-runs).
-A longer wait before the first move would only push the delay out of the measured time. The moves must be traced, and then paced by how busy the cell is.
+Other tenants spoiled the first pair, and took some time from the last run. We blamed balancing all the same, and expected to find copies or handovers that were too large. **That was wrong.**
+Two more runs logged every move and handover, and each node's late beats and busy time. Balancing was on in both.
+
+| Waited for real cores, s | Moves before the fault | Moves after it | Bystanders' p99 from 5 s after the return | Busiest edge then | Violations |
+|---|---|---|---|---|---|
+| 4 | One order to move players, 13 s before the measured time | None | 115 to 129, and 173 in one second | 77 to 86% | 0 |
+| 48 | None | None | 124 to 260, mostly over 150 | 83 to 95% | 3 |
+
+No replica moved and no group got a new home in either run. The 30 groups of the dead host went back to it within two seconds, which cost nothing in the quiet run.
+Nor could a move have come 7 s after the return, since the cell must first be calm for 3 s and uneven for 10.
+
+**The delay needs no move at all.** It lasts for as long as 20,000 clients are going home, each with two handshakes, and it came in just those runs that waited for their cores. At 85% busy the edges have nothing to spare for that.
+
+**The one order was a bug.** Edges reported every turn that they had written to a player, and a player who joins a marathon is written 41,000 at once. So the planner moved players for good, to even out a load that was over in seconds.
+The edges were 64 to 74% busy before that order, and 46 to 71% after it. They now leave out the turns of a player who is catching up. That may have hurt the earlier runs, whose moves were not logged.
 
 `starved-two` held in the same sitting, in one undisturbed run: its hit players' p99 was 115, and their gap's 161.
+
+## Machines that wait for their cores
+
+A move costs its hosts some work, so it should not begin where turns are late already. Only the last option was built.
+
+| Option | Why not, or why |
+|---|---|
+| Pace moves by how busy the threads are | A cell grows because it is busy, and would then be slowest to use its new hosts |
+| Move nothing while any node is late | Among machines that are always late, a replacement would stay empty for good |
+| Abandon a move when a node becomes late | A copy that makes its host late would be begun again and again |
+| **While any node has had 12 late beats of 128 in the last 10 s, move no player, and begin one round of moves in two minutes** | A sound machine has up to 8. The cell of `burst-udp` had 10 to 40 once it was full, and that of `scripts/elastic` at most 1 |
+
+With this rule, in one run each on quiet cores:
+
+| `scripts/elastic` | Busiest over mean: rooms, players' turns, processor | Moves: replicas, leaders, players | Later moves | Command p99 | Violations |
+|---|---|---|---|---|---|
+| `grow` | 1.10, 1.00, 1.03 | 67, 27, 2,958 | 0 | 108 ms | 0 |
+| `replace` | 1.14, 1.01, 1.09 | 22, 19, 264 | 0 | 108 ms | 0 |
+
+**A small cell with short matches never comes to rest.** With 23 matches on each host, in groups of four, chance alone opens a gap of 15% about twice a minute, and each time a dozen groups move. The default groups of 100 are too large to fit such a gap.
