@@ -110,4 +110,4 @@ With this rule, in one run each on quiet cores:
 | `grow` | 1.10, 1.00, 1.03 | 67, 27, 2,958 | 0 | 108 ms | 0 |
 | `replace` | 1.14, 1.01, 1.09 | 22, 19, 264 | 0 | 108 ms | 0 |
 
-**A small cell with short matches never comes to rest.** With 23 matches on each host, in groups of four, chance alone opens a gap of 15% about twice a minute, and each time a dozen groups move. The default groups of 100 are too large to fit such a gap.
+**A small cell with short matches never comes to rest.** With 23 matches on each host, in groups of four, chance alone opens a gap of 15% about twice a minute, and each time a dozen groups move. A group of the default size seldom fits such a gap.

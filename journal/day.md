@@ -39,7 +39,7 @@ The history checker sees every match of 200 of the 2,100 slots. The bots check t
 The day now goes on for seven minutes. The lost cell is given up, a machine of each cell dies and is removed for its silence, and a zone is destroyed and replaced ([dead-machines](dead-machines.md)).
 Six hundred long matches were added, since short ones even the load out by themselves. The script had stopped working unnoticed: it waited for `health` before the `init` that `health` now asks for.
 
-This longer day has not run on quiet cores. All three runs used a test build, on 32 cores with a load average of 60 to 110.
+Its first three runs used a test build, on 32 cores with a load average of 60 to 110.
 
 | Load | Bots ran late by | Outcome |
 |---|---|---|
@@ -47,4 +47,27 @@ This longer day has not run on quiet cores. All three runs used a test build, on
 | 70%, before live copies | 49 s | Starved, and nearly every claim failed. No match was cut off. The busiest host had up to 2.9 times the mean of players, 1.6 of leaders and 1.2 of replicas |
 | 15% | 2.3 s | Both replacements worked, and the feed had all 16 of the lost cell's long matches as cut off. P8, P10 and P13 broke, and nodes were shunned 11 times. Cells this small are not balanced |
 
-The feeds had more results than the bots had played in the first and the last run, probably from creates that the bots had given up on. That was not traced.
+### More results than matches
+
+In the first and the last of those runs the feeds had more labels than the bots had played matches, once 638 for 633. We guessed that the bots had given up on some creates, which was wrong.
+Another overloaded run at 15% logged all 3,962 tries of its creates, and had 788 results under 744 labels for 735 matches. **The servers gave no wrong answer.**
+
+- None of the 886 keys that were answered got two matches. Every match that the bots were given outside the lost cell had its result.
+- 53 matches were spare. Each belonged to a key that the matchmaker had dropped when one host said that its cell was down, while a try at another host was still out. 44 of those tries succeeded later, and 9 were never answered.
+  No match belonged to a key all of whose tries had been refused in that way, which is what [the API promises](../docs/backend/api.md#idempotency-keys).
+- For 9 labels, the match that the bots played was in the lost cell, which the script leaves out. Only the spare one was counted.
+
+The matchmaker could wait for all its tries, but a frozen host answers none, so it would then wait until the lost cell was retired. It stays as it is, and a spare match still fails the day.
+
+### On quiet cores
+
+These runs were at full load, on 32 cores.
+
+| Run | Claims that held | Outcome |
+|---|---|---|
+| Beside both scenes of `scripts/elastic` | 9 of 10 | 5,160 results for 5,160 matches, no shunning, no violation, and a command p99 of 109 ms. The busiest hosts led up to 1.47 times the mean of rooms |
+
+**That last figure was the script's mistake.** It counted rooms, with those that linger for a minute after their end. The cell evens out the work of live matches, and a marathon is a duel where a ladder match has five seats.
+In one cell with that mix, the busiest host led 1.3 to 1.4 times the mean of rooms, and 1.03 to 1.14 times the mean of seats and live rooms together. The script now adds those up from the list of matches.
+
+**Some players wait 1.5 s when a zone dies,** against 0.19 s for a machine. That is over 1% of those hit, and within P8's 2 s. It was not traced. By reading, a player on its way home has its standby there, even in the zone of its present edge.
