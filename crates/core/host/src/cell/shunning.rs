@@ -11,7 +11,7 @@ use crate::ids::EdgeId;
 use ironfield_protocol::beat::{Beats, SLOW_FROM};
 use ironfield_protocol::{NodeId, Time};
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -90,6 +90,7 @@ pub type Hosts = BTreeMap<NodeId, bool>;
 /// The nodes that have lately reported, each with the worst of its threads' figures.
 struct Nodes<'a> {
     beats: BTreeMap<NodeId, Beats>,
+    with_edges: BTreeSet<NodeId>,
     hosts: &'a Hosts,
 }
 
@@ -155,8 +156,9 @@ impl Shunning {
         self.has_news = false;
         self.reports.retain(|_, (_, at)| now - *at < FRESH_FOR);
         self.accusations.retain(|host, (_, at)| now - *at < FRESH_FOR && hosts.contains_key(host));
-        let mut nodes = Nodes { beats: BTreeMap::new(), hosts };
-        for (&(node, _), (beats, _)) in &self.reports {
+        let mut nodes = Nodes { beats: BTreeMap::new(), with_edges: BTreeSet::new(), hosts };
+        for (&(node, thread), (beats, _)) in &self.reports {
+            nodes.with_edges.extend((thread != Thread::Replica).then_some(node));
             let worst = nodes.beats.entry(node).or_default();
             (worst.lateness, worst.busy) =
                 (worst.lateness.max(beats.lateness), worst.busy.max(beats.busy));
@@ -192,9 +194,7 @@ impl Shunning {
 
     /// A node with an edge is compared with the peers that have one, if any do, since only those could take its clients.
     fn comparable_peers(&self, node: NodeId, nodes: &Nodes) -> Vec<NodeId> {
-        let has_edge = |node: &NodeId| {
-            self.reports.keys().any(|(of, thread)| of == node && *thread != Thread::Replica)
-        };
+        let has_edge = |node: &NodeId| nodes.with_edges.contains(node);
         let mut peers = nodes.peers(node, &self.shunned);
         if has_edge(&node) && peers.iter().any(has_edge) {
             peers.retain(has_edge);
