@@ -149,11 +149,11 @@ fn nginx_does_not_hide_origins_that_hang_nor_let_one_address_fill_their_queues()
             let answers = asks.map(|ask| ask.join().unwrap());
             answers.iter().flatten().all(|it| it.status().is_server_error()).then_some(())
         };
-        // A round that straddles the head's expiry can take the whole wait, since its requests fail one by one.
-        until("the old head is no longer served", || all_fail().or_else(all_fail));
+        // A round takes up to a minute once the head has expired, since its requests fail one by one.
+        until("the old head is no longer served", all_fail);
         // Only a new file is sure to reach the nodes, whatever the cache makes of a failure.
-        for viewer in 0..300 {
-            crowd.spawn(move || keep_asking(&|round| turns(300 * round + viewer, 1)));
+        for viewer in 0..260 {
+            crowd.spawn(move || keep_asking(&|round| turns(260 * round + viewer, 1)));
         }
         until("the address is limited", || {
             let log = std::fs::read_to_string(lab.path("nginx.log")).unwrap();

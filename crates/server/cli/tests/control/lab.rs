@@ -43,10 +43,12 @@ pub fn text(output: &Output) -> String {
 pub fn until<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
     let began = Instant::now();
     loop {
+        // One attempt may take the whole wait, and then tells of how things were when it began.
+        let is_last = began.elapsed() >= WAIT_TIMEOUT;
         if let Some(found) = attempt() {
             return found;
         }
-        assert!(began.elapsed() < WAIT_TIMEOUT, "gave up waiting until {what}");
+        assert!(!is_last, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(100));
     }
 }

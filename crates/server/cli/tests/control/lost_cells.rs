@@ -26,15 +26,20 @@ fn create_running(api: &Api, key: &str) -> MatchId {
     api.create(key, json!({ "cell": 2, "spec": spec })).status.id
 }
 
-/// Waits until the store has a list in which the match has this many turns.
+/// Waits until the store has a list in which the match has this many turns, and the segments that hold them. A new leader
+/// stores its list before it has caught up with the segments.
 fn await_copy(lab: &Lab, id: MatchId, turns: u32) {
     let folder = lab.store.objects().join(format!("live/2/{}", id.group()));
     until("the match is copied", || {
         let files = std::fs::read_dir(&folder).ok()?.flatten();
-        let name = files.filter_map(|it| PieceName::parse(it.file_name().to_str()?)).max()?;
+        let names =
+            Vec::from_iter(files.filter_map(|it| PieceName::parse(it.file_name().to_str()?)));
+        let name = *names.iter().max()?;
         let file = std::fs::read(folder.join(name.to_string())).ok()?;
         let list = Piece::decode(id.group(), name, &file).unwrap()?.list;
-        list.iter().any(|it| it.status.id == id && it.turns >= turns).then_some(())
+        let listed = list.iter().find(|it| it.status.id == id && it.turns >= turns)?;
+        let is_stored = |&segment| names.iter().any(|it| it.segment == Some(segment));
+        listed.segments.iter().all(is_stored).then_some(())
     });
 }
 
