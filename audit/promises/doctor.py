@@ -289,6 +289,7 @@ DOSES_OF_TOGETHER = [
     ("Q154", lambda h, c: first(c, e="silence").update(listed=[])),
     ("Q154", lambda h, c: first(c, e="silence").update(until=1e9)),
     ("Q155", lambda h, c: first(c, e="balance")["loads"][0].extend([0, 0])),
+    ("Q155", lambda h, c: first(c, e="balance").update(moved=0, until=1e9)),
     ("Q156", lambda h, c: first(c, e="at stake", room="theirs 0").update(floor=99999)),
 ]
 DOSES_BY_SCENARIO = {"seal": DOSES_OF_A_SEAL, "forks": DOSES_OF_FORKS, "together": DOSES_OF_TOGETHER}

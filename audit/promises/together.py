@@ -88,6 +88,10 @@ async def nodes_of(cell: Cell) -> dict[int, Any]:
     return {node["info"]["id"]: node for node in (await view(cell))["nodes"]}
 
 
+async def places(cell: Cell) -> dict[str, set[int]]:
+    return {group["id"]: set(group["replicas"]) for group in (await view(cell))["groups"]}
+
+
 def party_of(cell: Cell, node: int) -> int:
     return int(next(party for party in cell.nodes if cell.id_of(party) == node))
 
@@ -145,14 +149,15 @@ async def replace_and_grow(nemesis: Nemesis, room: Room) -> None:
     async with nemesis.single(host):
         await destroy(cell, host)
         await gather(join(cell), join(cell), await_removal(cell, [host], REMOVE_AFTER_S + 30))
-    began, skews = now(), [inf]
+    began, skews, before = now(), [inf], await places(cell)
     while max(skews) > 1.2 and now() < began + 120_000:
         await sleep(1)
         hosts = [node for node in (await nodes_of(cell)).values() if node["info"]["peer_address"]]
         loads = [[host[what] for host in hosts] for what in ("rooms_held", "rooms_led")]
         skews = [max(load) * len(load) / max(1, sum(load)) for load in loads]
     say(f"  after {(now() - began) / 1000:.0f} s, the hosts hold and lead {loads}")
-    note("balance", began, until=now(), loads=loads, shunned=[it["info"]["id"] for it in hosts if it["shunned"]])
+    moved = sum(before.get(group, replicas) != replicas for group, replicas in (await places(cell)).items())
+    note("balance", began, until=now(), loads=loads, moved=moved)
 
 
 async def lose_two(nemesis: Nemesis, room: Room) -> None:

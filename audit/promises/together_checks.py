@@ -44,6 +44,9 @@ def check_machines(verdict: Any) -> None:
     for line in verdict.of["balance"]:
         is_even = all(max(load) * len(load) <= 1.2 * sum(load) for load in line["loads"])
         verdict.expect("Q155", is_even, f"the hosts' replicas and leaders stayed uneven: {line}")
+        # New matches alone even this load out, in a minute or two.
+        is_by_moves = line["moved"] or line["until"] - line["t"] < 60_000
+        verdict.expect("Q155", is_by_moves, f"the load was uneven for a minute, and no replica moved: {line}")
 
 
 def check_sequels(verdict: Any) -> None:
