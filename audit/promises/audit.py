@@ -269,6 +269,7 @@ def run_one(name, options, aloud):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", nargs="?", choices=[*SCENARIOS, "doctor"], help="default: all of them")
+    parser.add_argument("--first", default="", help="in a whole run, the scenarios to begin with, between commas")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=3, help="scenarios at a time; each takes about two cores")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs even if everything held")
@@ -291,7 +292,8 @@ def main():
             codes.append(subprocess.run([sys.executable, "-B", HERE / "doctor.py", folder]).returncode)
             shutil.rmtree(folder)
         return max(codes)
-    names = [options.scenario] if options.scenario else list(SCENARIOS)
+    first = [name for name in options.first.split(",") if name]
+    names = [options.scenario] if options.scenario else list(dict.fromkeys([*first, *SCENARIOS]))
     with ThreadPoolExecutor(options.jobs) as pool:
         runs = list(pool.map(lambda name: run_one(name, options, aloud=len(names) == 1), names))
     check.show({name: verdict for _, name, verdict, _ in runs})
