@@ -2097,3 +2097,33 @@ every client of a sealed match is now told without a `Welcome`, and is owed no t
 
 Three differences remain. The bots stop after 60 to 130 s, where they ran throughout, since their own record is now checked and they give up in a long outage.
 `large-cell` has the lost hosts return with blank disks or with their own, by its seed, and not both. And Q4 allows one spare match across the seal of a key group, as the guarantees do.
+
+## The round's features together, from 0b6e0ff8
+
+An independent review repeated the whole check on release builds, and added the scenario `together` and Q150 to Q161. The machine was shared, and its load was 100 to 470.
+
+| Commit | Run | Outcome |
+|---|---|---|
+| 0b6e0ff8 | All, seed 8101 | Stopped after 13 scenarios, of which 11 held. **`cells` broke Q1, and `reboot` P8, P13 and Q24** (v) |
+| 0b6e0ff8 | All, seed 8102 | 56 of the 60 older scenarios held, and none was stale. **`reboot` broke P8** (A6). **`lossy-host` broke P8, `strangers` P8 and P10, and `singles` P8, P10 and P12** (w) |
+| 0b6e0ff8 | `together` 1, 2 and 8102 | Did not finish. The script started its joining hosts as gateways, and run 1 was starved too (v) |
+| 0b6e0ff8 | `together` 3 | Held. The bots' own record was not checked, since the script did not yet wait for them |
+| 0b6e0ff8 | `together` 4, with the bots of 0.3 | **Broke Q6** (x) **and P7** (y) |
+
+- (v) The kernel shared the cores out by session, so a scenario got 0.6 of the 2 cores that it needs. Each node now has a session of its own. `reboot`'s P8 is A6.
+- (w) The machine's load. The witness's stalls explain each of the 89 late turns of the two strict scenarios, which set none aside. In `lossy-host` nine players waited up to 2.6 s, and the witness saw stalls for 12 of those 20 s.
+- (x) **A wrong answer.** Two requests for the replay of a lost cell's match got a 404. The host looked for the replay just before the match was rescued, and for its status just after.
+- (y) An input that named a turn 5 s ahead waited 2,054 ms. The room caps such a wait at a second from the input's arrival, and a rebalancing had handed the input to a new leader, which began that second again.
+
+**The new checks can fail.** `doctor` caught each of its doses on a record of `together`, and two runs had the script sabotaged:
+
+| Sabotage | What was noticed |
+|---|---|
+| One lean turn in 1,000 has a bit flipped | Q150, 68 times |
+| Inputs are sent without their `not_before` | Q151, 16,026 times |
+| A lost cell may lose only 1 s of turns | Q156 and Q112 |
+| `remove_after_s` is 900 | Q1, since the dead host stayed. That run then ran out of time |
+| Another host is starved | Q152, which a stall of the machine set aside. On a busy machine that check proves little |
+| `--no-balancing` | Nothing, since new matches evened the load out in 84 s. Q155 now also requires that a replica moves, unless the load is even within a minute |
+
+**The guarantees' rewrite dropped no promise.** They were compared with their text at e40bdcb6 and at fd37aaa1. [The list](../audit/promises/LIST.md#promises-added-at-0b6e0ff8) has the four that were narrowed.
