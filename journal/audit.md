@@ -2109,11 +2109,12 @@ An independent review repeated the whole check on release builds, and added the 
 | 0b6e0ff8 | `together` 1, 2 and 8102 | Did not finish. The script started its joining hosts as gateways, and run 1 was starved too (v) |
 | 0b6e0ff8 | `together` 3 | Held. The bots' own record was not checked, since the script did not yet wait for them |
 | 0b6e0ff8 | `together` 4, with the bots of 0.3 | **Broke Q6** (x) **and P7** (y) |
+| d3e8888e | `together` 7 | **Broke Q6** (x) **and P7** (y). It also broke P3 and Q16 by the script's mistake: a player restarted with a pass of the lost cell, whose edges were all gone |
 
 - (v) The kernel shared the cores out by session, so a scenario got 0.6 of the 2 cores that it needs. Each node now has a session of its own. `reboot`'s P8 is A6.
 - (w) The machine's load. The witness's stalls explain each of the 89 late turns of the two strict scenarios, which set none aside. In `lossy-host` nine players waited up to 2.6 s, and the witness saw stalls for 12 of those 20 s.
 - (x) **A wrong answer.** Two requests for the replay of a lost cell's match got a 404. The host looked for the replay just before the match was rescued, and for its status just after.
-- (y) An input that named a turn 5 s ahead waited 2,054 ms. The room caps such a wait at a second from the input's arrival, and a rebalancing had handed the input to a new leader, which began that second again.
+- (y) An input that named a turn 5 s ahead waited 2,054 ms. The room caps such a wait at a second from the input's arrival, and a rebalancing had handed the input to a new leader, which began that second again. In run 7, two inputs waited up to 2,080 ms. It is [a known issue](../docs/known-issues.md#far-input-waits-twice), and the check is unchanged.
 
 **The new checks can fail.** `doctor` caught each of its doses on a record of `together`, and two runs had the script sabotaged:
 

@@ -196,6 +196,12 @@ async def watch_turns(backend: Backend, past: deque[Floors]) -> None:
         await sleep(1)
 
 
+def desert(rooms: list[Room]) -> None:
+    """Every edge of their passes is gone."""
+    for client in (client for room in rooms for client in room.clients):
+        client.leave(early=True)
+
+
 async def lose_cell(nemesis: Nemesis, rooms: list[Room], past: deque[Floors]) -> None:
     """Its successor loses the store and a host during the rescue."""
     cell, backend = nemesis.cell, nemesis.backend
@@ -208,8 +214,7 @@ async def lose_cell(nemesis: Nemesis, rooms: list[Room], past: deque[Floors]) ->
         await sleep(1)  # The answers that it had sent arrive.
         theirs = [room for room in backend.rooms.values() if room.id and room.home() and room.name not in safe]
         staked = put_at_stake(theirs, floors, "sealed", with_its_cell=True)
-        for client in (client for room in staked for client in room.clients):
-            client.leave(early=True)  # Every edge of its pass is gone.
+        desert(staked)
         code, answer = await order(nemesis, "POST", "/v1/cells/1/retire?accept_loss=true", 45)
         expect("Q156", code == 200, f"for 45 s the lost cell could not be given up: {answer}")
         async with store_outage(nemesis, nemesis.random.choice(OUTAGES)):
@@ -218,6 +223,7 @@ async def lose_cell(nemesis: Nemesis, rooms: list[Room], past: deque[Floors]) ->
             await nemesis.harm("kill", host, 3.0)
             write("fault", struck, until=now(), machines=1, majority=True)
         await learn_fates(backend, staked, 60)
+        desert(staked)  # A player may have restarted meanwhile.
         write("fault", began, until=now(), machines=3, majority=False, rooms=[room.name for room in staked])
         note("keys at stake", began, until=now())
     await gather(*(go_on(backend, room) for room in rooms))
