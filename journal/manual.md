@@ -26,3 +26,23 @@ The README and `docs/` went from about 69,000 words to about 72,000, of which th
 
 Expanding a compressed sentence means guessing what it left out, and a guess can be wrong. "A report that is as old" was first expanded to "a report from before the takeover".
 The code says that it is a report whose turn is 15 s old. Check each such guess against the code.
+
+## A second pass: 71,500 words to 68,000
+
+The aim was again 40,000, and it was missed by far. The counts are `wc -w` over the Markdown files of `docs/`, so they include code blocks and the bars of tables.
+Most of the fall is a move: the four new pages beside the crates have 3,300 words. What was dropped outright was about as much as the summaries and plainer sentences added.
+
+| Page | Before | After | What happened |
+|---|---|---|---|
+| datagram.md | 3,963 | 2,918 | The server's redundancy, its pacer and its limits on floods moved to [the crate's design notes](../crates/transport/udp/DESIGN.md), and the cases of falling back to TLS to [the SDK's](../crates/sdk/rust/DESIGN.md) |
+| internals/archive.md | 761 | 0 | It moved whole, to [its crate's README](../crates/server/archive/README.md) |
+| operating/metrics.md | 2,145 | 1,548 | 60 metrics are now only named. Their meaning was word for word their help text, and no alert or other page uses them |
+| backend/api.md, timelines.md, search.md | 2,997 | 2,478 | Tables of routes, fields and kinds that `openapi.json` has were dropped |
+| protocol.md | 11,526 | 11,278 | The SDK's own timings moved to its design notes. Every rule for a client stayed |
+| operating/capacity.md | 846 | 618 | How load is measured moved to [the README of `core/control`](../crates/core/control/README.md) |
+
+The two published crates have a `DESIGN.md`, because their READMEs are shipped to games.
+
+The wrong guess was that much of the manual was said twice. Little is. The three wire specifications have 15,600 words, and the guarantees and known issues have 11,400, which leaves 13,000 of the 40,000 for all the other pages.
+Nearly every sentence on those is a limit, a step or a case that a backend or an operator can meet. Moving such sentences beside the code would have lowered the count, and hidden them from their readers.
+The guarantees, the known issues, performance, the league, recovery, host failures and scaling, which have 18,700 words together, were not part of this pass.
