@@ -16,6 +16,9 @@ impl Oracle {
         self.tally.add("pieces copied", written.is_some().into());
         self.tally.add("pieces deleted", deleted.len() as u64);
         let newest = stored.values().next_back().filter(|it| it.name.list.is_some());
+        for listed in written.iter().filter_map(|it| stored.get(it)).flat_map(|it| &it.list) {
+            self.first_copied_at.entry(listed.status.id).or_insert(self.now);
+        }
         for piece in deleted {
             self.check_deletion(piece, newest, stored);
         }
@@ -46,7 +49,9 @@ impl Oracle {
         }
         for id in piece.list.iter().map(|it| it.status.id) {
             let is_listed = newest.is_some_and(|it| it.list.iter().any(|it| it.status.id == id));
-            let is_harmless = is_listed || !self.is_owed_a_copy(id);
+            let is_undone =
+                self.first_copied_at.get(&id).is_some_and(|&at| self.may_have_lost(id.group(), at));
+            let is_harmless = is_listed || is_undone || !self.is_owed_a_copy(id);
             self.expect("live copy", is_harmless, || format!("{id} has left its group's list"));
         }
     }
@@ -65,11 +70,15 @@ impl Oracle {
                 self.expect("live copy", is_whole || !has_all, || format!("{id} is rescued short"));
                 self.tally.add(if is_whole { "rescues whole" } else { "rescues short" }, 1);
                 let (Some(room), Some(replay)) = (self.room_of(id), replay) else { continue };
-                let model = &self.models[room];
-                let is_saved = replay.turns().all(|it| model.is_saved(it, &self.disks));
+                let model = &mut self.models[room];
+                let unsaved = replay.turns().find(|&it| !model.is_saved(it, &self.disks));
+                let changed = unsaved.map(|it| it.number()).filter(|&it| it < model.turns());
+                model.changed_by = changed.or(model.changed_by);
                 let is_true = replay.is_complete() == status.cut_off.is_none()
                     && replay.turn_count() == status.room.turns;
                 self.tally.add("forks rescued", status.parent.is_some().into());
+                self.expect("P2", changed.is_none(), || format!("a turn of {id} has changed"));
+                let is_saved = unsaved.is_none();
                 self.expect("live copy", is_saved, || format!("a turn of {id} was copied unsaved"));
                 self.expect("live copy", is_true, || format!("{id}'s status belies its replay"));
             }
