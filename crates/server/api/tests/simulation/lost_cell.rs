@@ -39,12 +39,13 @@ async fn replay(world: &World, id: MatchId) -> Replay {
 }
 
 /// A match of one build with a backfilled seat, its fork, and the fork of that. It returns the last.
-async fn make_a_line(world: &World) -> MatchId {
+async fn make_a_line(world: &World, key: u32) -> MatchId {
     let spec = json!({ "seats": 3, "start_timeout_s": 0, "abandon_after_s": 3600, "build": "v7" });
     let body = json!({ "spec": spec, "players": ["ann", "bob", null] });
-    let made = insist(world, "POST /v1/matches", Some(999), body).await;
+    let made = insist(world, "POST /v1/matches", Some(key), body).await;
     let mut id = made.json::<Created>().unwrap().status.id;
-    assert_eq!(post(world, id, "seats/2/assign", json!({ "player": "cat" })).await.status, 200);
+    let assigned = post(world, id, "seats/2/assign", json!({ "player": "cat" })).await;
+    assert_eq!(assigned.status, 200, "{:?}", assigned.body);
     for _ in 0..2 {
         sleep(ms(2000)).await;
         id = post(world, id, "fork", json!({})).await.json::<Created>().unwrap().status.id;
@@ -105,7 +106,7 @@ pub async fn play(is_calm_first: bool, plays_on: bool) {
         lost.inject_faults(std::time::Duration::MAX, 20_000),
     );
     let (_, line) = tokio::join!(storm, async {
-        let line = timeout(ms(20_000), make_a_line(&lost)).await;
+        let line = timeout(ms(20_000), make_a_line(&lost, 999)).await;
         line.ok()
     });
     drop(users);
@@ -115,7 +116,7 @@ pub async fn play(is_calm_first: bool, plays_on: bool) {
         clients::await_health(&lost).await;
     }
     let line = match line {
-        None if is_calm_first => Some(make_a_line(&lost).await),
+        None if is_calm_first => Some(make_a_line(&lost, 998).await),
         line => line.filter(|_| is_calm_first),
     };
     sleep(ms(if is_calm_first { 10_000 } else { 0 })).await;
