@@ -161,7 +161,7 @@ impl Timeline {
                 };
                 let fuller = self.leaders.extract_if(.., is_same).fold(leadership, Leadership::max);
                 insert(&mut self.leaders, fuller, LEADERS_MAX, |it| it.term);
-                self.stalls.iter_mut().for_each(|wait| fuller.cut_short(wait));
+                self.stalls.retain_mut(|wait| fuller.cut_short(wait));
                 self.end_standstills()
             }
         }
@@ -244,9 +244,11 @@ impl Timeline {
             (wait.from_ms, wait.until_ms) =
                 (wait.from_ms.min(same.from_ms), wait.until_ms.max(same.until_ms));
         }
-        self.leaders.iter().for_each(|it| it.cut_short(&mut wait));
-        insert(&mut self.stalls, wait, ROOM_STALLS_MAX, Wait::len_ms);
         let mut counts = MinuteCounts::default();
+        if !self.leaders.iter().all(|it| it.cut_short(&mut wait)) {
+            return counts;
+        }
+        insert(&mut self.stalls, wait, ROOM_STALLS_MAX, Wait::len_ms);
         let Some(start) = self.start else { return counts };
         let was_there = |it: &Connection| {
             (it.from_ms..=it.until_ms + SAMPLE_EVERY.as_millis() as u64).contains(&wait.from_ms)

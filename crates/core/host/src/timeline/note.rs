@@ -86,11 +86,14 @@ pub struct Leadership {
 
 impl Leadership {
     /// Ends a wait of the room's at this leader's start, if it had that turn by then. A leader that was deposed
-    /// without knowing dates a stall's end by when it learnt that the turn was saved.
-    pub(super) fn cut_short(&self, wait: &mut Wait) {
-        if self.turn > Some(wait.turn) && (wait.from_ms..wait.until_ms).contains(&self.at_ms) {
+    /// without knowing dates a stall's end by when it learnt that the turn was saved. Returns whether any of the
+    /// wait is left: it may even have begun after this leader did.
+    pub(super) fn cut_short(&self, wait: &mut Wait) -> bool {
+        let had_the_turn = self.turn > Some(wait.turn);
+        if had_the_turn && (wait.from_ms..wait.until_ms).contains(&self.at_ms) {
             wait.until_ms = self.at_ms;
         }
+        !(had_the_turn && self.at_ms < wait.from_ms)
     }
 }
 

@@ -113,6 +113,14 @@ fn a_deposed_leaders_stall_ends_when_its_successor_had_the_turn() {
 }
 
 #[test]
+fn a_deposed_leaders_wait_is_no_stall_if_its_successor_had_the_turn_before_it_began() {
+    let (stall, successor) = (Note::RoomStalled(wait(10_000, 9000)), failover(2, 9, 105));
+    for notes in [[stall.clone(), successor.clone()], [successor, stall]] {
+        assert_eq!(with(notes).0.stalls, []);
+    }
+}
+
+#[test]
 fn a_restarted_leader_learns_from_a_survivor_how_long_the_match_stood_still() {
     let (mut survivor, _) = with([sample(0, 5, 1, 9), sample(0, 20, 1, 9), sample(1, 5, 2, 9)]);
     survivor.add_standstill(Standstill::new(START_MS + 22_000, 220, 10, None));
