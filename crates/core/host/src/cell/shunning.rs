@@ -285,3 +285,28 @@ impl Shunning {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The known issue `two-of-three-edges-are-shunned`. Hosts 3 and 4 have no edge, and host 2 has just returned.
+    #[test]
+    #[should_panic(expected = "most edges are accused")]
+    fn a_returning_edge_is_not_left_alone_with_an_overloaded_cells_clients() {
+        let (mut shunning, now) = (Shunning::default(), Time::ZERO);
+        let hosts = Hosts::from_iter((1..=4).map(|id| (NodeId(id), true)));
+        for &host in hosts.keys() {
+            shunning.on_beats(now, host, Thread::Replica, Beats::default());
+        }
+        for (node, lateness, busy) in [(1, 61, 100), (2, 6, 10), (5, 92, 100)] {
+            let thread = Thread::Edge(EdgeId(node.into()));
+            shunning.on_beats(now, NodeId(node), thread, Beats { lateness, busy });
+        }
+        (2..=4).for_each(|host| shunning.on_accusation(now, NodeId(host), vec![NodeId(1)]));
+        shunning.review(now, &hosts);
+        assert_eq!(shunning.shunned, [NodeId(1)]);
+        shunning.review(now, &hosts);
+        assert!(shunning.accused.len() < 2, "most edges are accused");
+    }
+}
