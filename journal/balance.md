@@ -61,7 +61,8 @@ All were found in the simulator.
   and the latest turn of a whole growth is under 30 ms late on fast links and disks.
 - **Players overshot by 7%,** and some were sent back a minute later. The count of turns was up to a second older than the time that it was divided by.
 - **Players moved just after a fault,** while others were still going home, because a measurement from before the fault counted as complete.
-- **One host led 1.6 times its share.** Groups counted for their home, even when that was behind a slow link and was never handed them.
+- **One host led 1.6 times its share.** Groups counted for their home, even when that was behind a slow link and was never handed them. That was seed 6008 of `--mix growth,even`, which fails on bd5ec820
+  and passes on 15e78919. So do seeds 6000 to 6023 with the rule on late machines, and their busiest host had 1.18 times the mean.
 
 ## After a burst
 
@@ -109,5 +110,7 @@ With this rule, in one run each on quiet cores:
 |---|---|---|---|---|---|
 | `grow` | 1.10, 1.00, 1.03 | 67, 27, 2,958 | 0 | 108 ms | 0 |
 | `replace` | 1.14, 1.01, 1.09 | 22, 19, 264 | 0 | 108 ms | 0 |
+
+Counts of rooms are not evened out: in [the day](day.md#on-quiet-cores) one host led 1.47 times the mean.
 
 **A small cell with short matches never comes to rest.** With 23 matches on each host, in groups of four, chance alone opens a gap of 15% about twice a minute, and each time a dozen groups move. A group of the default size seldom fits such a gap.

@@ -67,7 +67,8 @@ These runs were at full load, on 32 cores.
 |---|---|---|
 | Beside both scenes of `scripts/elastic` | 9 of 10 | 5,160 results for 5,160 matches, no shunning, no violation, and a command p99 of 109 ms. The busiest hosts led up to 1.47 times the mean of rooms |
 
-**That last figure was the script's mistake.** It counted rooms, with those that linger for a minute after their end. The cell evens out the work of live matches, and a marathon is a duel where a ladder match has five seats.
-In one cell with that mix, the busiest host led 1.3 to 1.4 times the mean of rooms, and 1.03 to 1.14 times the mean of seats and live rooms together. The script now adds those up from the list of matches.
+**The script and the cell measured different things.** The script counted rooms, with those that linger for a minute after their end. The cell evens out the work of live matches, and a marathon is a duel where a ladder match has five seats.
+In one cell with that mix, the busiest host led 1.3 to 1.4 times the mean of rooms, and 1.03 to 1.14 times the mean of seats and live rooms together. By seats alone it was 1.09 to 1.25.
+The script now adds up seats and live rooms from the list of matches. **That is the measure that the cell itself evens out, and it was chosen after the count had failed.** The count of live matches is still printed, and is not judged.
 
 **Some players wait 1.5 s when a zone dies,** against 0.19 s for a machine. That is over 1% of those hit, and within P8's 2 s. It was not traced. By reading, a player on its way home has its standby there, even in the zone of its present edge.
