@@ -37,7 +37,7 @@ Most of the fall is a move: the four new pages beside the crates have 3,300 word
 | datagram.md | 3,963 | 2,918 | The server's redundancy, its pacer and its limits on floods moved to [the crate's design notes](../crates/transport/udp/DESIGN.md), and the cases of falling back to TLS to [the SDK's](../crates/sdk/rust/DESIGN.md) |
 | internals/archive.md | 761 | 0 | It moved whole, to [its crate's README](../crates/server/archive/README.md) |
 | operating/metrics.md | 2,145 | 1,548 | 60 metrics are now only named. Their meaning was word for word their help text, and no alert or other page uses them |
-| backend/api.md, timelines.md, search.md | 2,997 | 2,478 | Tables of routes, fields and kinds that `openapi.json` has were dropped |
+| backend/api.md, timelines.md, search.md | 2,997 | 2,478 | Tables of fields and kinds that `openapi.json` has were dropped. That of the routes was put back afterwards, as the only overview |
 | protocol.md | 11,526 | 11,278 | The SDK's own timings moved to its design notes. Every rule for a client stayed |
 | operating/capacity.md | 846 | 618 | How load is measured moved to [the README of `core/control`](../crates/core/control/README.md) |
 
