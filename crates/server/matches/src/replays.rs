@@ -142,8 +142,11 @@ impl Transfer for Download {
                     tokio::time::sleep(RETRY_DELAY).await;
                 }
                 Err(error) if error.code() == ProblemCode::NotFound => {
-                    let is_lost = Inspect(self.0).handle(node).await?.turns_lost;
-                    return Err(if is_lost { Refusal::TurnsLost.into() } else { error });
+                    if Inspect(self.0).handle(node).await?.turns_lost {
+                        return Err(Refusal::TurnsLost.into());
+                    }
+                    // A lost cell's match may have been rescued between those two requests.
+                    return node.find_archived(self.0, Part::Replay, error).await.map(Some);
                 }
                 result => return result.map(Some),
             }

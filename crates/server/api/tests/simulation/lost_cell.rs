@@ -96,6 +96,15 @@ async fn inspect_all(heir: &World, ids: Vec<MatchId>) -> BTreeMap<MatchId, Optio
     futures_util::future::join_all(ids.into_iter().map(inspect)).await.into_iter().collect()
 }
 
+/// Asks for each replay many times over, so that some request overlaps the moment at which its match is rescued.
+async fn download_all(heir: &World, ids: &[MatchId]) {
+    let download = async |id| {
+        sleep(ms(fastrand::u64(..200))).await;
+        assert_ne!(get(heir, format!("matches/{id}/replay")).await.status, 404, "{id} is denied");
+    };
+    futures_util::future::join_all(ids.iter().flat_map(|id| [id; 4]).map(download)).await;
+}
+
 pub async fn play(is_calm_first: bool, plays_on: bool) {
     let (lost, _keys) = world::start_cell(Handle::current()).await;
     let heir = lost.neighbour(CellId(1)).await;
@@ -133,8 +142,9 @@ pub async fn play(is_calm_first: bool, plays_on: bool) {
     }
     let (mut cursor, ids) = (String::new(), Vec::from_iter(told.keys().copied().chain(line)));
     let is_last = |it: &FeedEvent| matches!(it, FeedEvent::Sealed { .. });
-    let ((), early, mut events) = tokio::join!(
+    let ((), (), early, mut events) = tokio::join!(
         harass(&heir),
+        download_all(&heir, &ids),
         inspect_all(&heir, ids.clone()),
         follow(&heir, &mut cursor, is_last)
     );
