@@ -7,6 +7,8 @@ These lists were in the changelog, and keep the words of their time, which [the 
 - A timeline shows no stall that only a deposed leader felt, after its successor had taken over.
 - Players are no longer moved because others have joined long matches, and little load moves among machines that wait for their cores.
 - A slow machine's clients are not moved to machines that have lately been slow too, and hosts without edges no longer make overloaded edges seem slow.
+- Two hosts that were cut off one after the other no longer make matches by themselves, which decommissioning both would have lost.
+- A replay of a lost cell's match no longer gets a 404 at the moment of its rescue.
 - A silent host is no longer removed with the last copy of matches that it made in a partition, after its partner there has lost its disk. `decommission` then asks for `accept-loss`.
 - Matches that end together reach the archive and the results feed as fast as the store takes them. A host could write as few as 32 a second.
 - A cell remembers what its hosts' networks could carry, and stops sooner on machines that something else has filled. No node is shunned while its peers are short of packets.

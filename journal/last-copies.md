@@ -25,7 +25,27 @@ of its replicas, because each group then has two live copies again. The register
 
 The cell counts a plain reboot as a change, since a backup looks the same if the store was out of reach when it was made. `decommission` does not, as in the last release: an operator knows whether a backup was restored.
 
+## Hosts that are silent in turn
+
+The cell never removes a host by itself while another is silent. `decommission` does, if the two had [parted](decommission.md#hosts-that-die-in-turn). But two that were only cut off in turn
+could meet and make matches, and an operator then removed both with no loss accepted. The last release has this bug too. A host that had returned and stayed idle even kept its old partings.
+
+| Option | Why not, or why |
+|---|---|
+| Drop partings, and ask for `accept-loss` | It is the least code, but the last release promises that hosts which die in turn need only `decommission` |
+| Compare their high-water marks in the store with the partings | The store may be cut off too. And a host that dies just after a write would never be removed |
+| Revoke the admission of a host that is parted from | A lone host would revoke everybody's, and new matches would wait whenever it returned |
+| Ignore all messages from a host that is parted from | It would change every return of a host, and the recovery probe |
+| End a parting once a majority hears both | The majority may be the hosts that are removed later |
+| **A parting opens a *rift*, across which no match is made, until a host that has no rift with one of the two hears both** | Chosen. It touches only new groups, and costs a returning host one status period |
+
+Silent hosts that all have rifts with each other can close none and admit no new host, so they can have made nothing. `decommission` therefore asks for a rift between every two silent hosts.
+The first version deadlocked in seed 2000099 of `plain,gentle,losses`: the only two admitted hosts had a rift, and so admitted nobody who could close it. A host that hears all others now closes its own.
+A cell that still runs format 3 has no rifts, and goes by partings as the last release does.
+
 ## The cost
+
+Two hosts that had no group in common, were out of contact for a minute, and now reach only each other, make no match.
 
 If a second host reboots or loses its disk between a death and the removal, that removal needs a command, and `health` names it. With a monthly reboot of five other hosts, that is one death in 600.
 A cloud that reports destroyed machines gives that command by itself.

@@ -43,7 +43,7 @@ impl Inquiry {
             && views().filter(|it| is_long(it)).count() >= WITNESSES_OF_SILENCE
             && self.evidence.cores().any(|(_, core)| core.ready)
             && self.would_three_stay()
-            && !self.case().may_have_company()
+            && self.case().company().is_empty()
             && (self.case().changed_disks().is_empty() || self.case().has_nothing_to_lose())
             && self.objection().is_none()
     }

@@ -22,6 +22,7 @@ pub mod moves;
 pub mod placement;
 pub mod reach;
 pub mod register;
+pub mod rifts;
 pub mod sealed_holdings;
 pub mod seals;
 pub mod shunning;
@@ -254,10 +255,11 @@ impl Cell {
     fn send_status(&self, now: Time, to: NodeId, out: &mut Outbox) {
         let own = self.get(self.me).filter(|own| own.ever_heard);
         if let (Some(own), Some(peer)) = (own, self.get(to)) {
-            // A host that returns must learn that it is being removed before it counts on this one, or it could found a group.
+            // A host that returns must learn of its removal or its rifts before it counts on this one, or it could found a group.
             let is_returning =
                 self.is_deaf(now, to) || peer.ever_heard && now - peer.last_silent < SILENT_AFTER;
-            if is_returning && self.register.departures.requested().any(|it| it == to) {
+            let Register { departures, rifts, .. } = &self.register;
+            if is_returning && (departures.requested().any(|it| it == to) || rifts.involve(to)) {
                 out.peer(to, &PeerMessage::Register(Box::new(self.register.clone())));
             }
             out.peer(to, &PeerMessage::Status(own.status, peer.contact.probe(self.run, now)));

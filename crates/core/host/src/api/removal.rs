@@ -89,6 +89,12 @@ impl RemovalCase<'_> {
         if self.has_nothing_to_lose() {
             return None;
         }
+        // Two that have not parted from each other can close their rifts with this one.
+        let mut paired = self.company();
+        paired.retain(|&it| !self.has_parted(it, |other| self.company().contains(other)));
+        if own.is_none() && !paired.is_empty() {
+            return Some(Obstacle::Silent(paired));
+        }
         let mut holders = self.cores.values().flat_map(|core| &core.departures.needed_for_evidence);
         if own.is_none() && holders.any(|&it| it == self.host) {
             return Some(Obstacle::Evidence);
@@ -127,11 +133,10 @@ impl RemovalCase<'_> {
             || is_founded && !self.is_seen(self.host, |it| it.has_run)
     }
 
-    /// Whether the host may be playing on with another that is silent too. Two that are cut off together make groups by
-    /// themselves, whatever they had parted from before.
-    pub fn may_have_company(&self) -> bool {
-        let is_out = |&it: &NodeId| self.is_seen(it, |it| it.lost) || self.is_vacated(it);
-        !self.silent().iter().all(is_out)
+    /// The other silent hosts that may still be playing.
+    pub fn company(&self) -> Vec<NodeId> {
+        let is_out = |it: NodeId| self.is_seen(it, |it| it.lost) || self.is_vacated(it);
+        self.silent().into_iter().filter(|&it| !is_out(it)).collect()
     }
 
     /// The other hosts whose disks may have [changed](crate::cell::disk_changes) since this one was last heard. Nobody
@@ -245,10 +250,10 @@ impl RemovalCase<'_> {
         hosts.into_iter().collect()
     }
 
-    /// Whether the registers show that the host shares a group with none of the hosts that `are_meant`.
-    fn has_parted_from(&self, are_meant: impl Fn(&NodeId) -> bool) -> bool {
+    /// Whether the registers show that `host` shares a group with none of the hosts that `are_meant`.
+    fn has_parted(&self, host: NodeId, are_meant: impl Fn(&NodeId) -> bool) -> bool {
         let lists = self.cores.values().map(|core| &core.departures.possible_partners);
-        let mut lists = lists.filter_map(|it| it.get(&self.host)).peekable();
+        let mut lists = lists.filter_map(|it| it.get(&host)).peekable();
         lists.peek().is_some() && !lists.flatten().any(are_meant)
     }
 
@@ -256,17 +261,17 @@ impl RemovalCase<'_> {
     fn is_excused(&self, other: NodeId) -> bool {
         self.cores.len() >= REPLICAS
             && self.views_of(other).all(|it| it.health == Health::GivenUp)
-            && self.has_parted_from(|&it| it == other)
+            && self.has_parted(self.host, |&it| it == other)
     }
 
     /// A group is in nobody's report if its other two hosts cannot tell of it. One that has restarted since this
     /// host stopped may have done so with an empty disk, and one that is lost or removed says nothing.
     fn may_hold_a_forgotten_group(&self) -> bool {
         // Each other host said so while its disk was in no doubt.
-        if self.has_parted_from(|_| true) {
+        if self.has_parted(self.host, |_| true) {
             return false;
         }
-        let may_have_forgotten = |other: &&NodeId| !self.has_parted_from(|it| it == *other);
+        let may_have_forgotten = |other: &&NodeId| !self.has_parted(self.host, |it| it == *other);
         let since =
             self.restarted.iter().map(|hosts| hosts.iter().filter(may_have_forgotten).count());
         // Its lists leave out the hosts that it had given up on by then.

@@ -76,9 +76,12 @@ pub fn members(
         let is_in_a_used_zone = |&host: &NodeId| {
             needs_three_zones && voters.iter().any(|&it| cell.zone_of(it) == cell.zone_of(host))
         };
-        let unfit = Vec::from_iter(cell.hosts().map(|(id, _)| id).filter(is_in_a_used_zone));
-        let spare = spare_except(cell, now, rng, &voters, &unfit, |host| taken.get(&host).copied());
         let has_majority = voters.len() > REPLICAS / 2;
+        let is_unfit = |host: &NodeId| {
+            is_in_a_used_zone(host) || !has_majority && cell.register.rifts.is_between(home, *host)
+        };
+        let unfit = Vec::from_iter(cell.hosts().map(|(id, _)| id).filter(is_unfit));
+        let spare = spare_except(cell, now, rng, &voters, &unfit, |host| taken.get(&host).copied());
         let stand_in = if has_majority { absent } else { slow };
         voters.push(spare.or_else(|| stand_in(cell, now, &voters, &unfit))?);
         if has_majority && spare.is_none() {

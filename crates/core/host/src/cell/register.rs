@@ -11,6 +11,7 @@ use crate::cell::decisions::{Decisions, Verdict};
 use crate::cell::departures::Departures;
 use crate::cell::disk_changes::DiskChanges;
 use crate::cell::incarnation::{Incarnation, Incarnations};
+use crate::cell::rifts::Rifts;
 use crate::cell::sealed_holdings::SealedHoldings;
 use crate::cell::untraced::Untraced;
 use crate::group::vintage::Vintage;
@@ -51,6 +52,8 @@ pub struct Register {
     pub announced_seals: BTreeSet<GroupId>,
     #[serde(default, with = "OptionalSince::<4>")]
     pub disk_changes: DiskChanges,
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub rifts: Rifts,
 }
 
 /// The group that holds the cell's idempotency keys.
@@ -132,6 +135,8 @@ impl Register {
         }
         self.departures.merge(other.departures);
         self.departures.tidy(&self.decisions, &self.ages);
+        self.rifts.merge(other.rifts);
+        self.rifts.forget(|host| self.departures.has_left_nothing(host));
     }
 
     /// Whether the two differ in more than their ages, which change all the time.
@@ -152,8 +157,10 @@ impl Register {
             zones,
             announced_seals,
             disk_changes,
+            rifts,
         } = self;
         (departures, disbanded_after_holds) != (&other.departures, &other.disbanded_after_holds)
+            || *rifts != other.rifts
             || (announced_seals, disk_changes) != (&other.announced_seals, &other.disk_changes)
             || (sealed_holdings, zones) != (&other.sealed_holdings, &other.zones)
             || (founding, key_group, incarnations, sealed)

@@ -58,7 +58,9 @@ impl Cell {
             let may_be_removed = life > 0
                 && self.is_silent(now, host)
                 && !self.register.decisions.has_ever_lost(host);
-            let must_wait = may_be_removed || life == 0 && self.misses_its_key_group();
+            let must_wait = may_be_removed
+                || life == 0 && self.misses_its_key_group()
+                || self.hears_only_across_rifts(now);
             if is_saved && !must_wait && self.register.admissions.has(self.me) {
                 self.register.admissions.witnessed.insert((host, life, self.me));
             }

@@ -99,10 +99,19 @@ impl Host {
                 && !leader.is_disbanding()
                 && group.state.len() < HELD_PER_PLACE_MAX * places
                 && group.consensus.log().checkpoint.segments.len() < SEGMENTS_PINNED_MAX
-                && self.replicas_have_room(group);
+                && self.replicas_have_room(group)
+                && !self.is_only_across_a_rift(group);
             is_open.then_some((leader.load(), group.consensus.group))
         });
         open.max().map(|(_, group)| group)
+    }
+
+    /// Whether the group may be known only to this host and one with which it has a [rift](crate::cell::rifts).
+    fn is_only_across_a_rift(&self, group: &Group) -> bool {
+        let (consensus, cell) = (&group.consensus, &self.cx.cell);
+        let others = || consensus.members.voters.iter().copied().filter(|&it| it != cell.me);
+        others().any(|it| cell.has_rift_with(it))
+            && !others().any(|it| !cell.has_rift_with(it) && consensus.keeps_up(it, self.cx.now))
     }
 
     /// Whether the group's replicas can take one more room. A full host counts against it only

@@ -10,6 +10,7 @@ use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::storage::doubt::Loss;
 use ironfield_protocol::NodeId;
+use ironfield_protocol::format::Needs;
 use std::collections::BTreeSet;
 
 impl Host {
@@ -92,9 +93,18 @@ impl Host {
                 && !self.replicas.iter().any(|(_, replica)| may_name(replica, host))
         };
         for host in Vec::from_iter(cell.others().filter(has_parted)) {
-            let Register { departures, ages, .. } = &mut self.cx.cell.register;
+            let has_rifts = self.has_rifts();
+            let Register { departures, ages, rifts, .. } = &mut self.cx.cell.register;
             departures.note_parting(self.cx.config.id, host, ages);
+            if has_rifts {
+                rifts.open(self.cx.config.id, host);
+            }
         }
+    }
+
+    /// A host of format 3 knows no [rifts](crate::cell::rifts).
+    fn has_rifts(&self) -> bool {
+        Needs::<4>::met_by(self.cx.formats.in_use).is_some()
     }
 
     /// Notes the disks that are known to have lost data. In format 3 no copy of the register keeps that, so it is repeated.
@@ -139,9 +149,9 @@ impl Host {
         let leaving = destroyed().filter(|&it| !departures.is_removed(it));
         let partners = |host| {
             let may_share = |&(other, _): &(NodeId, Incarnation)| {
-                other != host
-                    && !departures.has_left_nothing(other)
-                    && !departures.have_parted(host, other, ages)
+                let have_parted = departures.have_parted(host, other, ages)
+                    && (self.cx.cell.register.rifts.is_between(host, other) || !self.has_rifts());
+                other != host && !departures.has_left_nothing(other) && !have_parted
             };
             (host, incarnations.iter().filter(may_share).map(|(other, _)| other).collect())
         };

@@ -320,3 +320,60 @@ fn a_host_that_returns_while_it_is_being_removed_founds_no_group() {
         }
     }
 }
+
+/// Cuts the first of two hosts off until the cell does without it, and then the second. The two reach each other.
+fn cut_off_in_turn(cell: &mut Cell, apart: [NodeId; 2]) -> Vec<NodeId> {
+    let staying = hosts_but(cell, &apart);
+    cell.cut_off.insert(apart[0]);
+    cell.run_ms(40_000);
+    cell.cut_off = apart.into();
+    cell.run_ms(40_000);
+    cell.cut_off.clear();
+    cell.cut_links.extend(apart.iter().flat_map(|&one| staying.iter().map(move |&it| [one, it])));
+    staying
+}
+
+fn makes_a_match(cell: &mut Cell, host: NodeId) -> bool {
+    let Ok(Reply::Id(id)) = cell.call(host, Call::Allocate) else { return false };
+    cell.call(host, create_call(id, Default::default())).is_ok()
+}
+
+#[test]
+fn hosts_that_can_be_removed_in_turn_make_no_match_when_they_meet_unseen() {
+    let (mut cell, apart) = (settled(5), [4, 5].map(NodeId));
+    let staying = cut_off_in_turn(&mut cell, apart);
+    for _ in 0..100 {
+        cell.run_ms(50);
+        assert!(apart.iter().all(|&host| !makes_a_match(&mut cell, host)));
+    }
+    assert_eq!(apart.map(|host| remove(&mut cell, host, &staying)), [Ok(()), Ok(())]);
+}
+
+#[test]
+fn hosts_that_have_parted_and_been_seen_together_again_block_each_others_removal() {
+    cov_mark::check!(rift_closed);
+    let (mut cell, apart) = (settled(5), [4, 5].map(NodeId));
+    let staying = cut_off_in_turn(&mut cell, apart);
+    let links = std::mem::take(&mut cell.cut_links);
+    cell.run_ms(2000);
+    cell.cut_links = links;
+    cell.run_ms(2000);
+    assert!(makes_a_match(&mut cell, apart[0]));
+    cell.run_ms(40_000);
+    assert_eq!(remove(&mut cell, apart[0], &staying), Err(Obstacle::Silent(vec![apart[1]])));
+}
+
+#[test]
+fn a_host_is_not_removed_while_two_silent_ones_may_have_given_it_a_group() {
+    let (mut cell, [host, a, b]) = (settled(7), [5, 6, 7].map(NodeId));
+    let staying = hosts_but(&cell, &[host, a, b]);
+    cell.cut_off.insert(host);
+    cell.run_ms(40_000);
+    cell.cut_off.clear();
+    cell.cut_links
+        .extend([host, a, b].iter().flat_map(|&one| staying.iter().map(move |&it| [one, it])));
+    cell.run_ms(2000);
+    assert!(makes_a_match(&mut cell, host));
+    cell.run_ms(40_000);
+    assert_eq!(remove(&mut cell, host, &staying), Err(Obstacle::Silent(vec![a, b])));
+}

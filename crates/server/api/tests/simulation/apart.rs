@@ -77,9 +77,16 @@ fn start_on(world: &World, host: NodeId, disk: Disk) {
     world.start(host);
 }
 
+async fn cell_at(world: &World, at: NodeId) -> Cluster {
+    ask_host(world, at, "GET /v1/cluster", None, Value::Null).await.json().unwrap()
+}
+
 async fn problems(world: &World, at: NodeId) -> String {
-    let answer = ask_host(world, at, "GET /v1/cluster", None, Value::Null).await;
-    answer.json::<Cluster>().unwrap().problems.join("\n")
+    cell_at(world, at).await.problems.join("\n")
+}
+
+async fn members_at(world: &World, at: NodeId) -> Vec<NodeId> {
+    cell_at(world, at).await.nodes.iter().map(|it| it.info.id).collect()
 }
 
 async fn play(scene: Scene) -> Outcome {
@@ -144,7 +151,7 @@ fn assert_is_kept(scene: Scene) {
 
 const SCENE: Scene = Scene {
     hosts: [HOSTS[1], HOSTS[0], HOSTS[4]],
-    first: Some(1),
+    first: None,
     fate: Fate::Destroyed,
     is_ordered: false,
     has_restarts: false,
@@ -153,12 +160,13 @@ const SCENE: Scene = Scene {
 #[test]
 fn a_host_that_is_cut_off_keeps_the_matches_that_it_made_with_one_that_is_then_destroyed() {
     assert_is_kept(SCENE);
+    assert_eq!(simulate(0, play(Scene { first: Some(1), ..SCENE })).violation, None);
 }
 
 #[test]
 fn a_host_that_is_cut_off_keeps_the_matches_that_it_made_with_one_that_returns_without_them() {
     for fate in [Fate::Succeeded, Fate::Wiped, Fate::WipedAndRetired, Fate::Restored] {
-        assert_is_kept(Scene { fate, first: None, has_restarts: true, ..SCENE });
+        assert_is_kept(Scene { fate, has_restarts: true, ..SCENE });
     }
 }
 
@@ -175,7 +183,7 @@ fn no_seed_removes_the_last_copy_of_a_match_that_two_hosts_made_apart() {
         let mut hosts = HOSTS;
         fastrand::shuffle(&mut hosts);
         let fate = fastrand::choice(FATES).unwrap();
-        let first = fastrand::choice([None, Some(0), Some(1)]).unwrap();
+        let first = fastrand::choice([None, None, None, Some(0), Some(1)]).unwrap();
         // Nothing exposes that backup, so an operator's order is taken.
         let is_ordered = fastrand::bool() && fate != Fate::Restored;
         let hosts = [hosts[0], hosts[1], hosts[2]];
@@ -185,13 +193,11 @@ fn no_seed_removes_the_last_copy_of_a_match_that_two_hosts_made_apart() {
 }
 
 #[test]
-fn two_hosts_that_are_cut_off_in_turn_keep_the_matches_that_they_make_together() {
+fn two_hosts_that_are_cut_off_together_keep_the_matches_that_they_make() {
     simulate(0, async {
         let (world, _keys) = start_cell().await;
-        for count in 1..=2 {
-            world.cut_off(HOSTS[..count].iter().copied().collect());
-            sleep(REBUILT_AFTER).await;
-        }
+        world.cut_off([HOSTS[0], HOSTS[1]].into());
+        sleep(REBUILT_AFTER).await;
         let line = format!("GET /v1/matches/{}", create_at(&world, HOSTS[0]).await.unwrap());
         sleep(ms(90_000)).await;
         world.cut_off([].into());
@@ -200,6 +206,31 @@ fn two_hosts_that_are_cut_off_in_turn_keep_the_matches_that_they_make_together()
         assert_eq!(ask_host(&world, HOSTS[4], &line, None, Value::Null).await.status, 200);
         assert_eq!(world.finish().violation, None);
     });
+}
+
+#[test]
+fn two_hosts_that_are_cut_off_in_turn_make_no_match_that_their_decommissioning_would_lose() {
+    let outcome = simulate(0, async {
+        let (world, _keys) = start_cell().await;
+        for count in 1..=2 {
+            world.cut_off(HOSTS[..count].iter().copied().collect());
+            sleep(REBUILT_AFTER).await;
+        }
+        for &host in &HOSTS[..2] {
+            assert_eq!(create_at(&world, host).await, None);
+        }
+        sleep(ms(90_000)).await;
+        assert_eq!(members_at(&world, HOSTS[4]).await, HOSTS);
+        for &host in &HOSTS[..2] {
+            order(&world, HOSTS[4], host, "decommission").await;
+        }
+        sleep(ms(20_000)).await;
+        assert_eq!(members_at(&world, HOSTS[4]).await, HOSTS[2..]);
+        world.cut_off([].into());
+        sleep(ms(5000)).await;
+        end_well(&world).await
+    });
+    assert_eq!(outcome.violation, None);
 }
 
 #[test]
