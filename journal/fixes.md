@@ -7,6 +7,7 @@ These lists were in the changelog, and keep the words of their time, which [the 
 - A timeline shows no stall that only a deposed leader felt, after its successor had taken over.
 - Players are no longer moved because others have joined long matches, and little load moves among machines that wait for their cores.
 - A slow machine's clients are not moved to machines that have lately been slow too, and hosts without edges no longer make overloaded edges seem slow.
+- A force-closed key group is replaced though the lowest host cannot reach another. Any host that hears every vote tells it so.
 - Two hosts that were cut off one after the other no longer make matches by themselves, which decommissioning both would have lost.
 - A replay of a lost cell's match no longer gets a 404 at the moment of its rescue.
 - A silent host is no longer removed with the last copy of matches that it made in a partition, after its partner there has lost its disk. `decommission` then asks for `accept-loss`.

@@ -1,6 +1,6 @@
 # A cut link kept a sealed key group from being replaced
 
-**State:** open, as `sealed-keys-await-a-link`. **Found by:** the simulator's seed 9001342 of `plain,departures,losses,forget,witness`.
+**State:** fixed. **Found by:** the simulator's seed 9001342 of `plain,departures,losses,forget,witness`.
 
 ## How it showed
 
@@ -12,8 +12,9 @@ Only that host proposes a key group, and it must hear every host's vote itself.
 
 ## Fix
 
-None has been tried. Another host could propose, but two proposals could then race, and the loser's keys would be forgotten.
+A host that hears every vote says so in its status, and the lowest host takes its word. Another host could have proposed instead, but two proposals could then race, and the loser's keys would be forgotten.
+If no host reaches all the others, the cell still waits.
 
 ## Test
 
-`a_sealed_key_group_is_replaced_though_the_lowest_host_cannot_reach_another`, which is expected to fail. It first passes without the trigger.
+`a_sealed_key_group_is_replaced_though_the_lowest_host_cannot_reach_another`. It first passes without the trigger.

@@ -56,6 +56,9 @@ pub struct Status {
     pub seeks_sealed_turns: bool,
     #[serde(default, with = "OptionalSince::<4>")]
     pub archive: ArchiveUse,
+    /// The key group is sealed, and it hears every host give the same `founding_vote` as its own.
+    #[serde(default, with = "OptionalSince::<4>")]
+    pub hears_all_votes: bool,
 }
 
 /// How a host's recent writes to the archive have gone, from the worst to the best.

@@ -63,6 +63,17 @@ impl Host {
         self.founding_vote().is_some_and(|vote| hosts.all(|host| vote_of(host) == Some(vote)))
     }
 
+    pub(super) fn hears_all_votes(&self) -> bool {
+        self.is_key_group_sealed() && self.is_unanimous(self.cx.cell.hosts_not_lost())
+    }
+
+    /// Whether a host that votes as this one does says that all do. This one may not reach them all.
+    fn is_told_of_unanimity(&self) -> bool {
+        let cell = &self.cx.cell;
+        let says_so = |host| cell.get(host).is_some_and(|it| it.status.hears_all_votes);
+        cell.others().any(|host| says_so(host) && self.is_unanimous([host].into_iter()))
+    }
+
     /// A blank disk counts only in a cell that has been founded. After an accepted loss a host that
     /// nobody knows to have run is taken for a new one, unless all who would know have lost the register.
     /// So is the successor of a host that was shown to hold nothing when it was removed.
@@ -106,7 +117,9 @@ impl Host {
     /// Has the lowest host found a key group once all have voted for that.
     pub(super) fn found_key_group_if_unanimous(&mut self) {
         let (cell, now) = (&self.cx.cell, self.cx.now);
-        if !self.is_unanimous(cell.hosts_not_lost()) || self.is_worth_waiting_for() {
+        let have_all_voted =
+            self.is_unanimous(cell.hosts_not_lost()) || self.is_told_of_unanimity();
+        if !have_all_voted || self.is_worth_waiting_for() {
             self.founding.unanimous_since = None;
             return;
         }

@@ -176,6 +176,7 @@ impl Host {
             tombstones: self.cx.cell.tombstones().digest(),
             awaits_a_group: self.awaits_a_group(),
             founding_vote: self.founding_vote(),
+            hears_all_votes: self.hears_all_votes(),
             may_lack_groups: self.may_have_erased_the_key_group(),
             may_be_new: self.cx.wal.doubt().is_some_and(|it| it.loss == Loss::Unconfirmed),
             failure_timeout: Some(self.cx.config.failure_timeout),

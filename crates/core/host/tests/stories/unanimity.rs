@@ -79,9 +79,8 @@ fn a_late_proposal_replaces_no_key_group_that_is_in_use() {
     }
 }
 
-/// The known issue `sealed-keys-await-a-link`. Hosts 3 and 4 hear every vote, but only host 1 may propose.
+/// Hosts 3 and 4 hear every vote, but only host 1 may propose.
 #[test]
-#[should_panic(expected = "one cut link keeps the cell without keys")]
 fn a_sealed_key_group_is_replaced_though_the_lowest_host_cannot_reach_another() {
     let takes_a_key = |is_cut: bool| {
         let (mut cell, all) = (Cell::new(4), [1, 2, 3, 4].map(NodeId));
