@@ -22,6 +22,7 @@ pub mod moves;
 pub mod placement;
 pub mod reach;
 pub mod register;
+mod reunions;
 pub mod rifts;
 pub mod sealed_holdings;
 pub mod seals;
