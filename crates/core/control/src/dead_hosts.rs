@@ -37,15 +37,20 @@ impl Inquiry {
     pub fn is_abandoned(&self, patience: Duration) -> bool {
         let views = || self.evidence.views_of(self.id);
         let is_long = |it: &HostView| it.silent_for >= patience;
-        // A host of format 3 does not say how long it has been, so nothing is removed until it is upgraded.
         self.evidence.report_of(self.id).is_none()
             && views().all(|it| !it.heard && !it.deaf && (is_long(it) || it.is_stranger))
             && views().filter(|it| is_long(it)).count() >= WITNESSES_OF_SILENCE
             && self.evidence.cores().any(|(_, core)| core.ready)
             && self.would_three_stay()
             && self.case().company().is_empty()
-            && (self.case().changed_disks().is_empty() || self.case().has_nothing_to_lose())
+            && (self.are_disks_unchanged() || views().any(|it| it.lost))
             && self.objection().is_none()
+    }
+
+    /// Format 3 keeps no record of changed disks. Even a host that was never heard may have joined beside one of those.
+    fn are_disks_unchanged(&self) -> bool {
+        let mut versions = self.evidence.reports.iter().filter_map(|it| it.status.version.as_ref());
+        versions.any(|it| it.format_in_use >= Format(4)) && self.case().changed_disks().is_empty()
     }
 
     /// Whether three other hosts answer, and are not given up.

@@ -29,6 +29,11 @@ impl DiskChanges {
         unsettled.map(|(&host, &(incarnation, _))| (host, incarnation))
     }
 
+    /// The hosts whose disks have ever changed.
+    pub fn hosts(&self) -> impl Iterator<Item = NodeId> {
+        self.0.keys().copied()
+    }
+
     pub fn merge(&mut self, other: DiskChanges) {
         other.0.into_iter().for_each(|(host, change)| self.advance(host, change));
     }

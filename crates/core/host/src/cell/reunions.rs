@@ -23,8 +23,8 @@ impl Cell {
             |host| self.get(host).is_some_and(|it| now - it.last_silent >= SETTLED_AFTER);
         let hears_all = self.hosts_not_lost().all(|it| is_heard(it) && is_steady(it));
         let may_close = |&(one, other): &(NodeId, NodeId)| {
-            let is_apart = |host| host == self.me || self.has_rift_with(host);
-            let is_witness = !self.awaits_admission(self.me) && !(is_apart(one) && is_apart(other));
+            let is_close = |host| host != self.me && !self.has_rift_with(host);
+            let is_witness = !self.awaits_admission(self.me) && (is_close(one) || is_close(other));
             is_heard(one) && is_heard(other) && (is_witness || hears_all)
         };
         for (one, other) in Vec::from_iter(self.register.rifts.pairs().filter(may_close)) {

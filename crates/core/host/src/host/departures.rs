@@ -134,6 +134,22 @@ impl Host {
         }
     }
 
+    /// Changes are settled without a lost host. So all of them count again while one whose loss has been taken back is
+    /// silent, and has saved nothing since.
+    fn changed_disks(&self) -> Vec<NodeId> {
+        let (cell, now) = (&self.cx.cell, self.cx.now);
+        let Register { decisions, ages, disk_changes, .. } = &cell.register;
+        let was_passed_over = |host| {
+            decisions.has_ever_lost(host)
+                && cell.is_silent(now, host)
+                && ages.of(host).latest().0 < cell.incarnation_of(host)
+        };
+        match cell.hosts_not_lost().any(was_passed_over) {
+            true => disk_changes.hosts().collect(),
+            false => disk_changes.unsettled().map(|it| it.0).collect(),
+        }
+    }
+
     /// Has the register say whether this host has evidence to archive, so that it is not removed once it has stopped.
     pub(super) fn declare_evidence(&mut self) {
         if let Some((has_some, names)) = &self.has_evidence {
@@ -160,7 +176,7 @@ impl Host {
             requested: Vec::from_iter(BTreeSet::from_iter(departures.requested().chain(leaving))),
             destroyed: destroyed().collect(),
             removed: departures.removed().collect(),
-            changed_disks: self.cx.cell.register.disk_changes.unsettled().map(|it| it.0).collect(),
+            changed_disks: self.changed_disks(),
             possible_partners: silent.filter(|_| self.is_admitted()).map(partners).collect(),
             needed_for_seals: sealed_holdings
                 .needed(|it| !self.cx.cell.is_lost(it) && !departures.is_removed(it)),

@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
-const REMOVE_AFTER: Duration = ms(60_000);
+pub const REMOVE_AFTER: Duration = ms(60_000);
 
 /// By this time the cell has rebuilt a silent host's replicas.
 const REBUILT_AFTER: Duration = ms(25_000);
@@ -56,7 +56,7 @@ async fn start_cell() -> (World, TempDir) {
 }
 
 /// Tries for a while, since a group that is the cell's other side's may be chosen first.
-async fn create_at(world: &World, host: NodeId) -> Option<MatchId> {
+pub async fn create_at(world: &World, host: NodeId) -> Option<MatchId> {
     for _ in 0..10 {
         let answer = ask_host(world, host, "POST /v1/matches", None, json!({})).await;
         if let Some(made) = answer.json::<Created>() {
@@ -67,11 +67,11 @@ async fn create_at(world: &World, host: NodeId) -> Option<MatchId> {
     None
 }
 
-async fn order(world: &World, at: NodeId, host: NodeId, verb: &str) {
+pub async fn order(world: &World, at: NodeId, host: NodeId, verb: &str) {
     ask_host(world, at, &format!("POST /v1/nodes/{host}/{verb}"), None, Value::Null).await;
 }
 
-fn start_on(world: &World, host: NodeId, disk: Disk) {
+pub fn start_on(world: &World, host: NodeId, disk: Disk) {
     world.lock().stop(host, world.now());
     world.lock().stopped.insert(host, disk);
     world.start(host);

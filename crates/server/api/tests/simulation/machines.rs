@@ -243,7 +243,7 @@ fn one_destroyed_machine_beside_a_silent_one_seals_nothing() {
 }
 
 #[test]
-fn a_cell_with_an_old_build_removes_nobody_until_that_is_upgraded() {
+fn a_cell_of_format_3_removes_nobody_for_silence_and_takes_the_clouds_word_once_upgraded() {
     story(&[HOSTS[4]], async |world| {
         destroy(world, &[HOSTS[0]]);
         sleep(3 * REMOVE_AFTER).await;
@@ -256,6 +256,9 @@ fn a_cell_with_an_old_build_removes_nobody_until_that_is_upgraded() {
         world.lock().old_builds.clear();
         world.lock().stop(HOSTS[4], world.now());
         world.start(HOSTS[4]);
+        sleep(3 * REMOVE_AFTER).await;
+        assert!(members(world).await.starts_with(&HOSTS));
+        say_destroyed(world, HOSTS[0]).await;
         clients::await_health(world).await;
         assert_eq!(members(world).await, [&HOSTS[1..], &[new]].concat());
     });

@@ -13,6 +13,7 @@ mod lost_cell;
 mod machines;
 mod network;
 mod store;
+mod strangers;
 mod world;
 
 use clients::{ask, passes_health};
