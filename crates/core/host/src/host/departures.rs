@@ -134,15 +134,15 @@ impl Host {
         }
     }
 
-    /// Changes are settled without a lost host. So all of them count again while one whose loss has been taken back is
-    /// silent, and has saved nothing since.
+    /// Changes are settled without a host that is lost, or unknown. So all of them count again while one is silent that has
+    /// never been heard, or that has saved nothing since its loss was accepted and taken back.
     fn changed_disks(&self) -> Vec<NodeId> {
         let (cell, now) = (&self.cx.cell, self.cx.now);
-        let Register { decisions, ages, disk_changes, .. } = &cell.register;
+        let Register { decisions, ages, incarnations, disk_changes, .. } = &cell.register;
         let was_passed_over = |host| {
-            decisions.has_ever_lost(host)
-                && cell.is_silent(now, host)
-                && ages.of(host).latest().0 < cell.incarnation_of(host)
+            let was_lost =
+                decisions.has_ever_lost(host) && ages.of(host).latest().0 < incarnations.of(host);
+            cell.is_silent(now, host) && (was_lost || !incarnations.has(host))
         };
         match cell.hosts_not_lost().any(was_passed_over) {
             true => disk_changes.hosts().collect(),

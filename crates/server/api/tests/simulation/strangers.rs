@@ -56,6 +56,12 @@ fn assert_is_kept(start: Start, faults: impl AsyncFnOnce(&World, Cast)) {
         sleep(REMOVE_AFTER + ms(30_000)).await;
         world.cut_off([].into());
         sleep(ms(40_000)).await;
+        if start.has_newcomer {
+            // Its group has lost two disks, so the match is kept only as far as the third has it.
+            let seal = format!("POST /v1/groups/{}/accept-damage", id.group());
+            assert_eq!(ask_host(&world, near, &seal, None, Value::Null).await.status, 200);
+            sleep(ms(10_000)).await;
+        }
         let line = format!("GET /v1/matches/{id}");
         assert_eq!(ask_host(&world, near, &line, None, Value::Null).await.status, 200);
         world.finish()
