@@ -58,6 +58,9 @@ The 45 s were chosen by replaying the first run's beats. The replay cannot show 
 The simulator's overload seeds 51002505 and 51003286 had five hosts, of which three had edges. The other two were never late, so two of the three edges were shunned, and the cell did not recover in time.
 A node with an edge is now compared only with peers that have one. Both seeds pass, though the first still has two verdicts.
 
+That left 2 of 150 fresh overload seeds failing, 54000022 and 54000080, both with two hosts that have edges and one gateway. One of the three edges returned empty from a fault, and made the other two seem slow.
+Hosts and gateways were counted apart, so both were shunned. A second edge is now shunned only if half of all edges stay in use, and both seeds pass. That changes nothing where every host has an edge, or none.
+
 ## What the bots cost
 
 Stolen time does not explain why they cost more than on 500 machines. Where under 3% was stolen, they used 0.17 cores then and 0.25 in the rehearsal's control. Every bot now keeps a standby on another machine,

@@ -117,6 +117,12 @@ impl Nodes<'_> {
     fn are_enough(&self, node: NodeId, peers: usize) -> bool {
         2 * peers >= self.kin(node) + usize::from(self.hosts.contains_key(&node))
     }
+
+    /// Whether half of the edges are left without this node and the `accused`. One can always be spared.
+    fn keep_enough_edges(&self, node: NodeId, accused: &[NodeId]) -> bool {
+        let gone = accused.iter().chain([&node]).filter(|it| self.with_edges.contains(it)).count();
+        gone <= 1 || 2 * gone <= self.with_edges.len()
+    }
 }
 
 /// The median of one figure, or the greater of the two in the middle.
@@ -257,7 +263,7 @@ impl Shunning {
             let sharers = working.len() + usize::from(!self.is_shunned(node));
             let busy = median(&working, |it| nodes.beats[it].busy);
             let has_time = left >= sharers || busy as usize * sharers <= BUSY_MAX as usize * left;
-            if nodes.are_enough(node, left) && has_time {
+            if nodes.are_enough(node, left) && nodes.keep_enough_edges(node, &accused) && has_time {
                 accused.push(node);
             }
         }
@@ -290,9 +296,8 @@ impl Shunning {
 mod tests {
     use super::*;
 
-    /// The known issue `two-of-three-edges-are-shunned`. Hosts 3 and 4 have no edge, and host 2 has just returned.
+    /// Hosts 3 and 4 have no edge, and host 2 has just returned.
     #[test]
-    #[should_panic(expected = "most edges are accused")]
     fn a_returning_edge_is_not_left_alone_with_an_overloaded_cells_clients() {
         let (mut shunning, now) = (Shunning::default(), Time::ZERO);
         let hosts = Hosts::from_iter((1..=4).map(|id| (NodeId(id), true)));
