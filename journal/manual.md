@@ -46,3 +46,22 @@ The two published crates have a `DESIGN.md`, because their READMEs are shipped t
 The wrong guess was that much of the manual was said twice. Little is. The three wire specifications have 15,600 words, and the guarantees and known issues have 11,400, which leaves 13,000 of the 40,000 for all the other pages.
 Nearly every sentence on those is a limit, a step or a case that a backend or an operator can meet. Moving such sentences beside the code would have lowered the count, and hidden them from their readers.
 The guarantees, the known issues, performance, the league, recovery, host failures and scaling, which have 18,700 words together, were not part of this pass.
+
+## A reader's test
+
+The reader was a language model, not a person. It had read the README and the manual, and no code or journal. A seeded script picked five prose sentences from each of the 51 pages, or all that a page had.
+The reader judged for itself whether it could explain each one. It had all the pages in view at once, and some picks were only links, so the count flatters the manual.
+
+| Check | Count | What was wrong |
+|---|---|---|
+| Sentences that it could not explain | 12 of 250 | Most lacked a reason, or one side of a comparison. They were rewritten from the code, or from the run that they cite. Nobody has tested the new ones |
+| Steps that stopped it, in setting up three hosts on loopback and recovering from a power cut | 0 | |
+| Places where that misled it or left it to guess | 6 | `health` passes while matches wait for their players, and one host's `ironfield_rooms_on_hold` was 0 meanwhile. `health` suggests `accept-loss` where the page says `destroyed`, and has its own name for the high-water mark. Nothing said what a rehearsal leaves out, or how hosts share one machine |
+| Passages that the second pass had changed in meaning, or left incomplete | 9 | See below |
+
+The power cut was SIGKILL of the hosts and the store, with the restart markers deleted. That loses no unsynced write, and closes connections. A match with two players resumed within 4 s of the restart, and both ended on one hash.
+
+The second pass's worst change was in admission. "75% of the edge threads" had become "75% busy", but it is 75% of what two of three machines have, so the threads are half busy.
+The others were about when a client and a server send duplicates, a pause lifting the wait to rejoin, which games may miss a takeover, the retention of a result beside an abort, the size of a desync's state,
+version 1 clients being disconnected in mid-match, and a metric whose row referred to one that had moved. The doubtful passages were checked against the code, and the rest only against their old wording.
+The text that moved beside the crates is whole, and the fields and metrics that were dropped are in `openapi.json` and the metrics' help.
