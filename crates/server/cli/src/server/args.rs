@@ -105,8 +105,8 @@ pub struct NodeArgs {
     /// name for all nodes that run on the same kernel]
     #[arg(long, value_name = "NAME", help_heading = "Cluster")]
     pub machine: Option<String>,
-    /// The name of this node's availability zone. A group's replicas, and the copies in the archive's
-    /// folders, go to different zones where there are enough. With three, the cell keeps room to lose one
+    /// The name of this node's availability zone. A group's replicas go to different zones where there
+    /// are enough. With three, the cell keeps room to lose one
     #[arg(long, value_name = "NAME", help_heading = "Cluster")]
     pub zone: Option<String>,
     /// The region of this node's cell. A match goes to the region that its create names, or else to that
