@@ -37,3 +37,33 @@ It is a client of the public feed, so it adds nothing to a host. The feed repeat
 The study proposed partitions by day. They would make deleting old rows cheap, but a match's id could then not be unique by itself, and a player's last 50 would probe 365 indexes. One table has neither fault.
 
 It does not fill in matches that are older than the feed. A search could give those, at one read of the store for each.
+
+## Measured
+
+Both measurements are of 0b6e0ff8, on a machine of 32 cores that other work was using too.
+
+**The query.** `scripts/history` loaded 36 million matches into PostgreSQL 15, on tmpfs. They took 31 GB, and 38 GB while the indexes were built.
+
+| The machine's load average | p50, p99 and longest of 1,000 queries, ms |
+|---|---|
+| About 300, with the database under `nice` | 5.3, **110**, 187 |
+| About 85 | 2.3, 3.8, 8.9 |
+
+The first run misses the aim of 100 ms, probably because it waited for a core. A third run, on a quiet machine and a real disk, was stopped after eight minutes, before its queries. So the time from a cold disk is not known.
+By arithmetic a query reads about 150 scattered pages, which fits in 100 ms on an SSD and not on a spinning disk. The players are drawn evenly, so most have about 60 to 120 matches.
+
+**An idle cell.** Three real hosts, with a retention of 366 days, used a stand-in for S3 that counted requests and made each status, listing and index file on demand. Its manifest said that the index had just been compared.
+The count ran for 30 minutes, from two minutes after the start.
+
+| Requests | 98,304 matches, 24 index files | 36,499,456 matches, 8,911 files |
+|---|---|---|
+| Reads of the store's mark and the feed's end | 3,132 | 3,135 |
+| Reads of the lifecycle rules | 534 | 534 |
+| Writes of the hosts' high-water marks | 333 | 323 |
+| Listings of live copies; writes of the index | 2; 1 | 4; 1 |
+| All | 4,002 | 3,997 |
+
+The built-in search then found a busy player's newest 50 in 0.6 s and 21 reads, in both.
+
+No sweep fell in those 30 minutes, since one comes every three to nine hours. A cell with a retention also lists its archive once in each retention, and deletes each day's expired objects, which a cell of one day has none of.
+`a_sweep_reads_only_the_days_that_have_expired_and_the_store_is_listed_once_in_a_retention` checks that routine sweeps list nothing, but at a small size.
