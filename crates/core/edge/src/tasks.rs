@@ -108,7 +108,7 @@ impl Edge {
             ConnState::Admitted(_) | ConnState::Standby(_) if conn.has_hung_up => Class::Resume,
             ConnState::Admitted(client) => client.role.read_class(),
             // What a standby brings is only a copy or a request for one, so it overtakes no turn.
-            ConnState::Standby(standby) if standby.is_a_players() => Class::Guest,
+            ConnState::Standby(standby) if standby.is_a_players() => Class::Turn,
             ConnState::Standby(_) => Class::Spectator,
             ConnState::Closing | ConnState::Lingering { .. } => Class::Replay,
         };
@@ -158,7 +158,7 @@ impl Edge {
                 (_, Work::Close(conn)) => self.end_lingering(now, conn),
             };
             if task.is_some() {
-                let is_live = matches!(class, Class::Input | Class::Turn | Class::Guest);
+                let is_live = matches!(class, Class::Input | Class::Turn);
                 self.sheddable_since = (!is_live).then_some(now);
                 return task;
             }

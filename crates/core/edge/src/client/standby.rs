@@ -276,7 +276,7 @@ impl Edge {
         start: Start,
         wanted: Wanted,
     ) -> Result<(), Disconnect> {
-        self.scheduler.push(Class::Guest, Work::Write(id), now);
+        self.scheduler.push(Class::Turn, Work::Write(id), now);
         let standby = self.conns.standby(id).expect("the caller has just seen it");
         if let Some(active) = &mut standby.active {
             // An alarm asks for a few turns only, and must not cut a longer push short.
@@ -364,7 +364,7 @@ impl Edge {
             self.counts.standby_turns += u64::from(after - standby.next);
             standby.next = after;
             if after < until {
-                self.scheduler.push(Class::Guest, Work::Write(id), now);
+                self.scheduler.push(Class::Turn, Work::Write(id), now);
             }
         }
     }

@@ -46,7 +46,7 @@ impl Edge {
         };
         self.scheduler.push(Class::Turn, Work::FanOut(key, Seat(0)), since);
         for &conn in feed.standbys.values() {
-            self.scheduler.push(Class::Guest, Work::Write(conn), now);
+            self.scheduler.push(Class::Turn, Work::Write(conn), since);
         }
         // The sweep writes to a crowd of spectators, which spreads those writes out in time.
         if feed.has_few_views() {

@@ -29,10 +29,6 @@ const SHARED_SLICE_EVERY: u64 = 4;
 /// With a sweep on top, it leaves 90 of the 250 ms of P10 (keeps the rate) for the client's path.
 pub const TURN_WAIT_MAX: Duration = Duration::from_millis(110);
 
-/// How long a player that is served through its standby may wait before it takes time from the edge's own
-/// players. It has lost a turn or two already, so this is less than they may wait.
-const GUEST_WAIT_MAX: Duration = Duration::from_millis(50);
-
 /// How long a client that is connecting may wait before it takes time from live turns. It must be
 /// well under the 250 ms after which a client dials another edge too. Otherwise every reconnect to
 /// a full edge makes two, which displace each other and keep the edges full.
@@ -47,11 +43,9 @@ const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(1);
 pub enum Class {
     /// Reading players' inputs, and forwarding them to the leaders.
     Input,
-    /// Writing new turns and short notices to players.
+    /// Writing new turns and short notices to players, and serving their standbys. A player whose standby is
+    /// kept waiting moves at once, which costs the edge more than its turns would (`journal/bystanders.md`).
     Turn,
-    /// Reading from and writing to players' standbys. When a machine dies, thousands of its players need
-    /// that at once, and the edge's own players should not feel it.
-    Guest,
     /// Accepting and closing connections, handshakes, and bringing players up to date.
     Resume,
     /// Writing new turns and short notices to spectators.
@@ -63,15 +57,14 @@ pub enum Class {
 }
 
 impl Class {
-    const ALL: [Class; 7] = {
+    const ALL: [Class; 6] = {
         use Class::*;
-        [Input, Turn, Guest, Resume, Spectator, Snapshot, Replay]
+        [Input, Turn, Resume, Spectator, Snapshot, Replay]
     };
 
     fn wait_max(self) -> Duration {
         match self {
             Class::Input | Class::Turn | Class::Spectator => TURN_WAIT_MAX,
-            Class::Guest => GUEST_WAIT_MAX,
             Class::Resume => RESUME_WAIT_MAX,
             Class::Snapshot | Class::Replay => CATCH_UP_WAIT_MAX,
         }
@@ -336,8 +329,8 @@ impl Scheduler {
             let first = if self.slice % SHARED_SLICE_EVERY == SHARED_SLICE_EVERY - 1 {
                 overdue.min_by_key(|&(it, _)| self.served_at[it as usize])
             } else {
-                // The class with the tightest promise has the most to lose. Guests have the promise of any player.
-                overdue.min_by_key(|&(it, due)| (it.wait_max().max(TURN_WAIT_MAX), due))
+                // The class with the tightest promise has the most to lose.
+                overdue.min_by_key(|&(it, due)| (it.wait_max(), due))
             };
             if let Some((class, _)) = first {
                 return Some(class);
@@ -413,9 +406,7 @@ mod tests {
         }
         let share = |class| served.iter().filter(|&&it| it == class).count();
         assert!(Class::ALL[1..].iter().all(|&class| share(class) >= 5), "{served:?}");
-        assert!(share(Class::Turn) + share(Class::Guest) >= served.len() * 7 / 8, "{served:?}");
-        assert!(share(Class::Turn) >= served.len() / 2, "{served:?}");
-        assert!(share(Class::Guest) >= served.len() / 4, "{served:?}");
+        assert!(share(Class::Turn) >= served.len() * 7 / 8, "{served:?}");
     }
 
     /// The kernel lets the thread run for about 3 ms at a time, and then runs two others.

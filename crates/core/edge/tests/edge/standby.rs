@@ -388,24 +388,19 @@ fn an_older_standby_gets_no_turn_that_it_cannot_read() {
 
 /// The standbys' writes are queued first, and each takes a millisecond.
 #[test]
-fn a_dead_machines_players_are_served_after_an_edges_own_until_they_are_overdue() {
-    for (waited_ms, guests_served) in [(0, 0), (50, 3)] {
-        let mut rig = Rig::with(Settings { seats_per_task: 1, ..Settings::default() });
-        (0..2).for_each(|seat| _ = rig.player(seat, 0));
-        rig.play(20);
-        for at in 2..8 {
-            let guest = standby(&mut rig, seat(at));
-            rig.says(guest, &ClientMessage::Watch { primary: NodeId(8) });
-        }
-        rig.host_says(1, &ToEdge::Suspects { node: NodeId(8) });
-        rig.now += std::time::Duration::from_millis(waited_ms);
-        let mut tasks = Vec::new();
-        for _ in 0..6 {
-            rig.save_empty(1);
-            tasks.extend(rig.edge.next_task(rig.now, &mut Vec::new()));
-            rig.now += std::time::Duration::from_millis(1);
-        }
-        let own = tasks.iter().take_while(|&&it| it == Task::WriteEach).count();
-        assert_eq!((own, tasks.len()), (6 - guests_served, 6), "{tasks:?}");
+fn a_dead_machines_players_do_not_wait_for_turns_that_came_later() {
+    let mut rig = Rig::with(Settings { seats_per_task: 1, ..Settings::default() });
+    (0..2).for_each(|seat| _ = rig.player(seat, 0));
+    rig.play(20);
+    for at in 2..8 {
+        let guest = standby(&mut rig, seat(at));
+        rig.says(guest, &ClientMessage::Watch { primary: NodeId(8) });
+    }
+    rig.host_says(1, &ToEdge::Suspects { node: NodeId(8) });
+    for _ in 0..6 {
+        rig.save_empty(1);
+        let task = rig.edge.next_task(rig.now, &mut Vec::new());
+        assert!(matches!(task, Some(Task::Write { .. })), "{task:?}");
+        rig.now += std::time::Duration::from_millis(1);
     }
 }
