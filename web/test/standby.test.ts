@@ -98,14 +98,18 @@ test("the standby carries turns and inputs, and then takes the seat with no inte
   assert.deepEqual(tagged(heard, INPUT), framed(input(seq)));
 
   turn(standby, items.input(0, seq, [7]));
-  live(standby, 2);
-  assert.equal(tagged(standby.heard(), HELLO).length, 1);
+  let waited = 0;
+  for (; tagged(standby.heard(), HELLO).length === 0; waited++) {
+    assert.ok(waited < 14);
+    live(standby, 1);
+  }
   standby.welcome({ head: log.turns.length });
   assert.deepEqual(play("input_saved", ...CONNECTION_NOTICES), [
     { kind: "input_saved", seq },
     { kind: "connected", node: 2, again: true },
   ]);
-  assert.deepEqual([client.playedTurns, dialed.length, primary.closed], [first + 5, 2, true]);
+  assert.equal(client.playedTurns, first + 3 + waited);
+  assert.deepEqual([dialed.length, primary.closed], [2, true]);
 });
 
 test("an edge that has just been slow is given longer before the standby takes the seat", (t) => {

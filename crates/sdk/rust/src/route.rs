@@ -70,9 +70,12 @@ const ABANDONED_HELLO_LIFE: Duration = ms(600_000);
 const ABANDONED_HELLOS_MAX: u8 = 8;
 /// How many edges of each transport are remembered. A session does not know which one its owner dials.
 pub(crate) const EDGES_MAX: usize = 16;
-/// How much longer a client may stay with a silent edge while its standby is pushing turns. That
-/// machine's whole crowd would otherwise move in one period, and delay everybody else.
-const RESPITE_MS: Range<u64> = 1..600;
+/// How much longer a client may stay with a silent edge while its standby is bringing turns. That
+/// machine's whole crowd would otherwise move in one period, and delay everybody else. The first
+/// moves come once the elections are over, and the last before a strained edge stops pushing.
+const RESPITE_MS: Range<u64> = 200..1200;
+/// In a match that drops a seat after less than this, the respite is shorter in proportion.
+const RESPITE_NEEDS_S: u32 = 3;
 /// That ends once a turn is this late, since the standby may have failed too.
 const RESPITE_ENDS_WHEN_LATE: Duration = ms(200);
 /// An edge that speaks with less than this left of the silence that it announced is slow.
@@ -599,10 +602,12 @@ impl Route {
         (usual + self.patience).max((usual + if_slow).min(self.race_from))
     }
 
-    /// The standby has begun to push turns, so there is no hurry to leave a silent edge.
-    pub fn take_respite(&mut self) {
-        if let Some(conn) = &mut self.current {
-            conn.respite = ms(self.rng.u64(RESPITE_MS));
+    /// The standby has brought a new turn, so there is no hurry to leave a silent edge. The turn may have been asked
+    /// for, since a busy cell's first push comes after most clients' alarms.
+    pub fn take_respite(&mut self, drop_after_s: u32) {
+        if let Some(conn) = self.current.as_mut().filter(|conn| conn.respite.is_zero()) {
+            let share = drop_after_s.min(RESPITE_NEEDS_S);
+            conn.respite = ms(self.rng.u64(RESPITE_MS)) * share / RESPITE_NEEDS_S;
         }
     }
 

@@ -59,11 +59,13 @@ impl Session {
     ) -> Result<(), ProtocolViolation> {
         match turn.number().cmp(&self.received_turns()) {
             Ordering::Greater => return Ok(()),
-            Ordering::Equal if !self.hedge.is_active(now) => {
-                self.hedge.push_began(now);
-                self.route.take_respite();
+            Ordering::Equal => {
+                if !self.hedge.is_active(now) {
+                    self.hedge.push_began(now);
+                }
+                self.route.take_respite(self.spec.as_ref().map_or(0, |spec| spec.drop_after_s));
             }
-            Ordering::Equal | Ordering::Less => {}
+            Ordering::Less => {}
         }
         let is_news = turn.number() >= self.head();
         self.read_turn(now, conn, turn)?;

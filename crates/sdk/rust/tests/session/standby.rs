@@ -146,10 +146,12 @@ fn the_standby_carries_turns_and_inputs_and_then_takes_the_seat_with_no_interrup
     assert_eq!(rig.conns[STANDBY].input_seqs(), [seq]);
 
     rig.turn(STANDBY, &[(seq, b"move")], &[]);
-    rig.live(STANDBY, 2);
     let is_hello =
         |it: &ClientMessage| matches!(it, ClientMessage::Hello { start: Start::Turn(_), .. });
-    assert!(rig.conns[STANDBY].messages().iter().any(is_hello));
+    assert!((0..14).any(|_| {
+        rig.live(STANDBY, 1);
+        rig.conns[STANDBY].messages().iter().any(is_hello)
+    }));
     rig.welcome(STANDBY);
     assert_eq!(
         rig.notices,
@@ -189,18 +191,38 @@ fn pushed_turns_need_no_fetch_and_inputs_follow_them() {
     assert_eq!(rig.played, Vec::from_iter(0..rig.log.len() as u32));
 }
 
-#[test]
-fn clients_that_are_pushed_turns_do_not_all_move_in_the_same_period() {
+/// The periods after the first pushed turn in which forty clients move, if that turn is so late.
+fn periods_of_moves(drop_after_s: u32, late_ms: u64) -> std::collections::BTreeSet<u32> {
     let periods_until_it_moves = |seed| {
-        let mut rig = opening_a_standby(Rig::seeded(Some(SEAT), true, seed));
+        let mut rig = Rig::seeded(Some(SEAT), true, seed);
+        rig.spec.drop_after_s = drop_after_s;
+        let mut rig = opening_a_standby(rig);
+        rig.wait(late_ms);
         let is_hello = |it: &ClientMessage| matches!(it, ClientMessage::Hello { .. });
-        (1..=11).find(|_| {
+        (1..=20).find(|_| {
             rig.live(STANDBY, 1);
             rig.conns[STANDBY].messages().iter().any(is_hello)
         })
     };
-    let periods: std::collections::BTreeSet<_> = (0..40).map(periods_until_it_moves).collect();
-    assert!(periods.len() >= 6 && !periods.contains(&None), "{periods:?}");
+    (0..40).map(|seed| periods_until_it_moves(seed).expect("it moves within 2 s")).collect()
+}
+
+#[test]
+fn clients_that_are_pushed_turns_do_not_all_move_in_the_same_period() {
+    let periods = periods_of_moves(30, 0);
+    assert!(periods.len() >= 9 && periods.first() >= Some(&6), "{periods:?}");
+}
+
+#[test]
+fn nor_do_those_whose_alarm_went_before_the_push() {
+    let periods = periods_of_moves(30, 180);
+    assert!(periods.len() >= 9 && periods.first() >= Some(&4), "{periods:?}");
+}
+
+#[test]
+fn they_move_before_a_strict_match_would_drop_them() {
+    let periods = periods_of_moves(1, 0);
+    assert!(periods.len() >= 4 && periods.last() < Some(&10), "{periods:?}");
 }
 
 #[test]
