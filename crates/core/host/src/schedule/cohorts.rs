@@ -3,7 +3,8 @@
 //! Closing an entry has a fixed cost: three syncs, and the messages and wake-ups between them.
 //! Groups that close at the same instant pay it once. But their players are all due a turn at once,
 //! and the last of them waits while an edge serves the rest. So a cohort is limited by its seats,
-//! and cohorts are kept apart. A seat on TCP takes an edge twice as long as one on UDP, so it counts twice.
+//! and cohorts are kept apart. A seat on TCP takes an edge twice as long as one on UDP, so it counts twice
+//! on a small host.
 //!
 //! A cohort is nothing more than groups whose schedules are equal, and it has no fixed place in the
 //! period. When the host is late, all its groups slip by the same amount and stay together, so a
@@ -47,6 +48,10 @@ const TURNS_PER_S_FOR_A_SEAT: u32 = 8;
 /// A cohort has about this many rooms at most, however few seats they have. The replica thread does nothing else while
 /// it closes or applies their turns, and a close that is over 4 ms late loses time.
 const ROOMS_MAX: u32 = 2000;
+
+/// One edge thread can send at most this many rooms' turns a second over TCP. A host that leads more has several to
+/// share a cohort's writes, and would lose more by twice the closes than its players would gain.
+const SMALL_HOST_TURNS_PER_S_MAX: u32 = 10_000;
 
 /// The most seats that a host with this load should gather. A large cohort costs its last players time and saves the
 /// host's, so a host that has time to spare keeps them small.
@@ -100,7 +105,8 @@ impl Cohorts {
 
     fn seats_taken_by(&self, load: Load) -> u32 {
         let least = load.rooms.saturating_mul(self.seats_max.div_ceil(ROOMS_MAX));
-        least.max(load.seats + load.seats_on_tcp)
+        let is_small = self.host_turns_per_s <= SMALL_HOST_TURNS_PER_S_MAX;
+        least.max(load.seats + if is_small { load.seats_on_tcp } else { 0 })
     }
 
     /// The first close that is booked for after `now`.

@@ -194,7 +194,7 @@ pub struct ReplicaArgs {
     #[arg(long, value_parser = value_parser!(u32).range(1..=1000), help_heading = "Tuning")]
     pub rooms_per_group: Option<u32>,
     /// Groups close their turns together, which saves CPU, while they have at most this many seats
-    /// in all, or fewer on a quiet host, with those on TCP counted twice; 0 keeps every group apart
+    /// in all, or fewer on a quiet host, with those on TCP counted twice on a small one; 0 keeps every group apart
     /// [default: 1400 for each four edge threads, or 2500 if a raw UDP sender serves all]
     #[arg(long, help_heading = "Tuning")]
     pub cohort_seats: Option<u32>,

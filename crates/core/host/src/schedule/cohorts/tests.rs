@@ -118,6 +118,18 @@ fn a_new_schedule_is_offered_the_fullest_cohort_that_has_room_for_it() {
 }
 
 #[test]
+fn seats_on_tcp_count_twice_only_on_a_small_host() {
+    for (turns_per_s, has_room) in [(7000, false), (30_000, true)] {
+        let (mut cohorts, group) = (Cohorts::new(1400), Load { seats_on_tcp: 500, ..GROUP });
+        cohorts.set_host_load(turns_per_s);
+        let mut pace = Pace::after(Time::ZERO, Time::ZERO, ms(100));
+        pace.closed(pace.due());
+        cohorts.book(10, &mut pace, group);
+        assert_eq!(cohorts.vacancy(Time::ZERO, 10, group).is_some(), has_room);
+    }
+}
+
+#[test]
 fn a_large_cohort_is_limited_by_its_rooms_too() {
     let (mut cohorts, solos) = (Cohorts::new(10_000), Load { seats: 100, ..GROUP });
     for groups in 1..=20 {
