@@ -55,4 +55,4 @@ A cloud that reports destroyed machines gives that command by itself.
 - In format 3 the record is only in memory, so a rolling upgrade forgot a reboot. A cell now removes no host for silence until it uses format 4.
 - A change was settled while the silent host counted as lost, and `give-up --undo` then took that loss back. Every change now counts again while such a host stays silent.
 - A host that the cell had never heard passed for one that never ran, though it had joined the two that were cut off. Only an accepted loss now excuses changed disks.
-- The first tests passed with the rule switched off, because the two hosts shared an older group, and that kept the silent one. Those in `strangers.rs` use two that share none.
+- The first tests passed with the rule switched off, because the two hosts shared an older group, and that kept the silent one. They now use two that share none.

@@ -38,7 +38,8 @@ const FATES: [Fate; 5] =
 #[derive(Clone, Copy, Debug)]
 struct Scene {
     /// The host that keeps its disk and stays cut off, the one that does not, and one that is never cut off.
-    hosts: [NodeId; 3],
+    /// With none, the cell has had no match, and the first two are those that hold no group.
+    hosts: Option<[NodeId; 3]>,
     /// Which of the two is cut off long before the other, if one is.
     first: Option<usize>,
     fate: Fate,
@@ -48,9 +49,19 @@ struct Scene {
     has_restarts: bool,
 }
 
+async fn start_idle_cell() -> (World, TempDir) {
+    world::start(Handle::current(), Cell { remove_after: REMOVE_AFTER, ..Cell::default() }).await
+}
+
+/// The two hosts of an idle cell that hold no group, and one that does. An older group would keep them from removal.
+pub fn strangers(world: &World) -> [NodeId; 3] {
+    let mut hosts = HOSTS;
+    hosts.sort_by_key(|it| world.lock().hosts[it].core.active_replicas().count());
+    [hosts[0], hosts[1], hosts[4]]
+}
+
 async fn start_cell() -> (World, TempDir) {
-    let cell = Cell { remove_after: REMOVE_AFTER, ..Cell::default() };
-    let (world, keys) = world::start(Handle::current(), cell).await;
+    let (world, keys) = start_idle_cell().await;
     make_matches(&world).await;
     (world, keys)
 }
@@ -90,15 +101,16 @@ async fn members_at(world: &World, at: NodeId) -> Vec<NodeId> {
 }
 
 async fn play(scene: Scene) -> Outcome {
-    let Scene { hosts: [keeper, loser, near], first, fate, is_ordered, has_restarts } = scene;
-    let (world, _keys) = start_cell().await;
+    let Scene { hosts, first, fate, is_ordered, has_restarts } = scene;
+    let (world, _keys) = if hosts.is_some() { start_cell().await } else { start_idle_cell().await };
+    let [keeper, loser, near] = hosts.unwrap_or_else(|| strangers(&world));
     world.note(format_args!("{scene:?}"));
     if let Some(first) = first {
-        world.cut_off([scene.hosts[first]].into());
+        world.cut_off([[keeper, loser][first]].into());
         sleep(REBUILT_AFTER).await;
     }
     world.cut_off([keeper, loser].into());
-    sleep(REBUILT_AFTER).await;
+    sleep(if first.is_some() { REBUILT_AFTER } else { ms(3000) }).await;
     world.lock().is_store_down = fate == Fate::Restored;
     let backup = world.lock().hosts[&loser].backup();
     let made = create_at(&world, keeper).await;
@@ -150,7 +162,7 @@ fn assert_is_kept(scene: Scene) {
 }
 
 const SCENE: Scene = Scene {
-    hosts: [HOSTS[1], HOSTS[0], HOSTS[4]],
+    hosts: None,
     first: None,
     fate: Fate::Destroyed,
     is_ordered: false,
@@ -186,7 +198,7 @@ fn no_seed_removes_the_last_copy_of_a_match_that_two_hosts_made_apart() {
         let first = fastrand::choice([None, None, None, Some(0), Some(1)]).unwrap();
         // Nothing exposes that backup, so an operator's order is taken.
         let is_ordered = fastrand::bool() && fate != Fate::Restored;
-        let hosts = [hosts[0], hosts[1], hosts[2]];
+        let hosts = (fastrand::u8(..3) == 0).then_some([hosts[0], hosts[1], hosts[2]]);
         play(Scene { hosts, first, fate, is_ordered, has_restarts: fastrand::bool() }).await
     };
     sweep(play_any, &["matches made apart"]);

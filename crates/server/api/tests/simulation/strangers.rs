@@ -1,7 +1,7 @@
 //! Two hosts that share no group are cut off together, and make a match. No older group names them both, so only the
 //! record of changed disks keeps the cell from removing the one that has the last copy.
 
-use crate::apart::{REMOVE_AFTER, create_at, order, start_on};
+use crate::apart::{REMOVE_AFTER, create_at, order, start_on, strangers};
 use crate::clients::ask_host;
 use crate::host::Disk;
 use crate::machines::destroy;
@@ -36,9 +36,7 @@ fn assert_is_kept(start: Start, faults: impl AsyncFnOnce(&World, Cast)) {
         let old_builds = HOSTS.into_iter().filter(|_| start.is_format_3).collect();
         let cell = Cell { remove_after: REMOVE_AFTER, old_builds, ..Cell::default() };
         let (world, _keys) = world::start(Handle::current(), cell).await;
-        let mut hosts = HOSTS;
-        hosts.sort_by_key(|it| world.lock().hosts[it].core.active_replicas().count());
-        let [keeper, loser, .., near] = hosts;
+        let [keeper, loser, near] = strangers(&world);
         world.cut_off([keeper, loser, NEWCOMER].into());
         if start.has_newcomer {
             world.lock().addresses.push(NEWCOMER);
