@@ -91,6 +91,9 @@ Nor could a move have come 7 s after the return, since the cell must first be ca
 **The one order was a bug.** Edges reported every turn that they had written to a player, and a player who joins a marathon is written 41,000 at once. So the planner moved players for good, to even out a load that was over in seconds.
 The edges were 64 to 74% busy before that order, and 46 to 71% after it. They now leave out the turns of a player who is catching up. That may have hurt the earlier runs, whose moves were not logged.
 
+**That fix does not end the delay.** In two runs of abd1ca97, which waited 94 and 37 s for real cores, no group was moved, and P10 broke 179 and 16 times.
+The first had 116 to 504 ms from the return on. The second had 115 to 138, but for six seconds of 159 to 238. Spreading the clients' return over a longer time was not tried.
+
 `starved-two` held in the same sitting, in one undisturbed run: its hit players' p99 was 115, and their gap's 161.
 
 ## Machines that wait for their cores
@@ -104,12 +107,17 @@ A move costs its hosts some work, so it should not begin where turns are late al
 | Abandon a move when a node becomes late | A copy that makes its host late would be begun again and again |
 | **While any node has had 12 late beats of 128 in the last 10 s, move no player, and begin one round of moves in two minutes** | A sound machine has up to 8. The cell of `burst-udp` had 10 to 40 once it was full, and that of `scripts/elastic` at most 1 |
 
-With this rule, in one run each on quiet cores:
+With this rule, beside `scripts/day` on 32 cores. The first two runs together waited 6 s for real cores, and the last two 145 s.
 
 | `scripts/elastic` | Busiest over mean: rooms, players' turns, processor | Moves: replicas, leaders, players | Later moves | Command p99 | Violations |
 |---|---|---|---|---|---|
 | `grow` | 1.10, 1.00, 1.03 | 67, 27, 2,958 | 0 | 108 ms | 0 |
 | `replace` | 1.14, 1.01, 1.09 | 22, 19, 264 | 0 | 108 ms | 0 |
+| `grow` | 1.10, 1.02, 1.07 | 67, 22, 2,790 | 0 | 108 ms | 0 |
+| `replace` | 1.18, **1.20,** 1.08 | 23, 19, 230 | **230** | 108 ms | 0 |
+
+**The last run missed its claim,** since its players moved only after the two minutes. This rule is the likely cause, though nothing was logged: one late moment begins the players' minute of waiting anew.
+Restarting only their 10 s of measurement would cost less, and was not tried. `scripts/host-return` held in one quiet run, with a longest gap of 185 ms.
 
 Counts of rooms are not evened out: in [the day](day.md#on-quiet-cores) one host led 1.47 times the mean.
 

@@ -66,9 +66,10 @@ These runs were at full load, on 32 cores.
 | Run | Claims that held | Outcome |
 |---|---|---|
 | Beside both scenes of `scripts/elastic` | 9 of 10 | 5,160 results for 5,160 matches, no shunning, no violation, and a command p99 of 109 ms. The busiest hosts led up to 1.47 times the mean of rooms |
+| The same on abd1ca97, with the measure below. Its cores waited 145 s for real ones | **10 of 10** | 5,135 results for 5,135 matches, no shunning, no violation, and a command p99 of 109 ms. The busiest hosts had 1.06 times the mean of players, 1.11 of leaders' work and 1.05 of replicas'. By count, one led 1.30 times the mean of live matches |
 
 **The script and the cell measured different things.** The script counted rooms, with those that linger for a minute after their end. The cell evens out the work of live matches, and a marathon is a duel where a ladder match has five seats.
 In one cell with that mix, the busiest host led 1.3 to 1.4 times the mean of rooms, and 1.03 to 1.14 times the mean of seats and live rooms together. By seats alone it was 1.09 to 1.25.
 The script now adds up seats and live rooms from the list of matches. **That is the measure that the cell itself evens out, and it was chosen after the count had failed.** The count of live matches is still printed, and is not judged.
 
-**Some players wait 1.5 s when a zone dies,** against 0.19 s for a machine. That is over 1% of those hit, and within P8's 2 s. It was not traced. By reading, a player on its way home has its standby there, even in the zone of its present edge.
+**Some players wait 1.5 s when a zone dies,** against 0.19 s for a machine. That is over 1% of those hit, and within P8's 2 s. Only 86% of player-minutes were smooth. It was not traced. By reading, a player on its way home has its standby there, even in the zone of its present edge.
