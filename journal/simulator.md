@@ -623,3 +623,34 @@ At 7d3bafd5, `--all --first 31001000 --count 20000` passed 19,998 seeds. No turn
 | 31018554 of `plain,backups` | A match does not resume | `snapshots-confirm-nothing` |
 | 7465 of `plain,departures,losses,forget`, from another run | A machine lacks a segment for good | New: `stale-voter-withholds-a-segment`. With the check of `voters` in `catch_up_if_awaited` bypassed, that seed passed, and so did 1,499 of seeds 7000 to 8499 |
 | 7193 of that mix, which is the other one, and also fails without the bypass | A create never ends | By its log `sealed-keys-await-a-link`; not traced |
+
+## The sweep from 51,000,000
+
+28,400 fresh seeds of `--all` ran on five builds in turn, and 17 failed. Only the last 3,550 ran on the final server. A seed took about 0.6 s of a busy core.
+
+| Commit | First seed | Seeds | Failed |
+|---|---|---|---|
+| 0b6e0ff8 | 51,000,000 | 6,390 | 5 |
+| d3e8888e, with the checks of live copies mended | 52,000,000 | 7,810 | 4 |
+| Just after 141c919e | 53,000,000 | 5,680 | 1 |
+| 3f849250's change, on 3bf8683b | 55,000,000 | 4,970 | 3 |
+| 4923f88b | 57,000,000 | 3,550 | 4 |
+
+Besides those, 2 of 150 seeds of `--overload` from 54,000,000 failed on the third build, and none of 300 on the fourth. On the fourth, 1 of 60 seeds of `growth,even` from 56,000,000 failed, and its seed 6008 passed.
+
+| Seeds | What really happened | State |
+|---|---|---|
+| 53004285 | **An aborted match kept a turn that its players never had,** after unnoticed backups. | [Open](bugs/an-abort-kept-a-replaced-turn.md), in `backup-passes-for-power-cut`. |
+| 57000487 | **A timeline blamed an edge** for a player's restart. Apparently the edge's death in the lobby still counted, since it is dated in turns. | `timeline-blames-an-edge`. |
+| 57003311 | The same verdict, 7 s after the last fault. | Listed there too, and not traced. It passes on the first and the fourth build, so it may be new. |
+| 51002505, 51003286, 52004173, 52004954, 54000022, 54000080 | An overloaded cell did not recover, or was late. In the four that were traced, it had shunned its overloaded edges. | [Fixed](crowded-cells.md#hosts-without-edges), in two steps. |
+| 51004000 | A match played on from unnoticed backups, and its live copy was the first to show a changed turn. | `backup-passes-for-power-cut`. The check now weighs that as it does a client's changed turn. |
+| 51000024, 57002434 | Unnoticed backups erased a young match, which then left its group's live copy. | The same issue. The check now allows that for a match that was first copied in the group's lost time, which cures only the first seed. |
+| 55003430, 57002151 | The oracle names `backup-passes-for-power-cut`. | Listed. |
+| 52007372, 55002438 | It names `snapshots-confirm-nothing`. | Listed. |
+| 51004106 | It names `founding-stalls`. | Listed. |
+| 52006413 | Two disks of a key group that had never run went back, so it rightly stopped. | The check is wrong, and unchanged: that scenario should harm one disk at a time. |
+| 55000644 | A grown cell moved replicas for the whole 30 s in which it should have been seen whole. | Apparently the check is wrong, since each move kept its three voters. It is unchanged. |
+| 56000020 | Two groups returned to a shunned and restarted host after 90 s and 154 s, and so leaders moved too late. We first took that for an oscillation. | Not traced, and not listed. The seed passes on 4923f88b. |
+
+The control plane's simulation played seeds 5100 to 5139 in each of its four stories, near 0b6e0ff8. One failed, because the lost cell's story used one idempotency key for two matches. With that mended, all 40 of that story passed.
