@@ -122,6 +122,7 @@ fn a_bucket_that_has_lost_all_but_its_mark_denies_nothing_and_one_order_accepts_
 #[test]
 fn a_batch_from_after_a_bucket_was_emptied_does_not_bring_its_mark_back() {
     let (lab, bucket) = cell_on_seaweed("");
+    let old = bucket.read("cells/0/mark");
     let created = lab.api(1).create("k", serde_json::json!({ "spec": { "turn_hz": 50 } }));
     bucket.delete("cells/");
     created
@@ -130,7 +131,14 @@ fn a_batch_from_after_a_bucket_was_emptied_does_not_bring_its_mark_back() {
         .zip([true, false])
         .for_each(|(pass, is_honest)| drop(play(pass, is_honest)));
     (1..=3).for_each(|it| lab.await_problem(1, &format!("Host {it} does not find the cell's")));
-    assert_eq!(bucket.keys("cells/0/mark"), [""; 0]);
+    // A host that read the mark just before the deletion finds its check-in gone, and voids the store with a random mark.
+    if !bucket.keys("cells/0/mark").is_empty() {
+        assert_ne!(bucket.read("cells/0/mark"), old, "the mark is back");
+        let log = |host| std::fs::read_to_string(lab.path(&format!("node-{host}.log"))).unwrap();
+        until("a host says that it has voided the mark", || {
+            (1..=3).find(|&host| log(host).contains("lacks this host's latest check-in"))
+        });
+    }
 }
 
 #[test]

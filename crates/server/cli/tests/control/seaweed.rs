@@ -66,6 +66,10 @@ impl Seaweed {
         String::from_utf8(listing).unwrap().split("<Key>").filter_map(key).collect()
     }
 
+    pub fn read(&self, key: &str) -> Vec<u8> {
+        self.send(Method::GET, key, "").unwrap()
+    }
+
     pub fn delete(&self, prefix: &str) {
         self.keys(prefix).iter().for_each(|key| drop(self.send(Method::DELETE, key, "").unwrap()));
     }
