@@ -4,6 +4,7 @@ These lists were in the changelog, and keep the words of their time, which [the 
 
 ## In 0.4
 
+- A timeline no longer blames an edge for a player's restart, after a fault in the lobby or a row of silences too brief to stall anybody.
 - A cell with three edges no longer shuns two of them when the third returns during an overload.
 - A timeline shows no stall that only a deposed leader felt, after its successor had taken over.
 - Players are no longer moved because others have joined long matches, and little load moves among machines that wait for their cores.

@@ -641,8 +641,8 @@ Besides those, 2 of 150 seeds of `--overload` from 54,000,000 failed on the thir
 | Seeds | What really happened | State |
 |---|---|---|
 | 53004285 | **An aborted match kept a turn that its players never had,** after unnoticed backups. | [Open](bugs/an-abort-kept-a-replaced-turn.md), in `backup-passes-for-power-cut`. |
-| 57000487 | **A timeline blamed an edge** for a player's restart. Apparently the edge's death in the lobby still counted, since it is dated in turns. | `timeline-blames-an-edge`. |
-| 57003311 | The same verdict, 7 s after the last fault. | Listed there too, and not traced. It passes on the first and the fourth build, so it may be new. |
+| 57000487 | **A timeline blamed an edge** for a player's restart. Apparently the edge's death in the lobby still counted, since it is dated in turns. | [Fixed](bugs/an-edges-fault-never-grew-old.md). |
+| 57003311 | The same verdict, 7 s after the last fault. | Fixed there too. |
 | 51002505, 51003286, 52004173, 52004954, 54000022, 54000080 | An overloaded cell did not recover, or was late. In the four that were traced, it had shunned its overloaded edges. | [Fixed](crowded-cells.md#hosts-without-edges), in two steps. |
 | 51004000 | A match played on from unnoticed backups, and its live copy was the first to show a changed turn. | `backup-passes-for-power-cut`. The check now weighs that as it does a client's changed turn. |
 | 51000024, 57002434 | Unnoticed backups erased a young match, which then left its group's live copy. | The same issue. The check now allows that for a match that was first copied in the group's lost time, which cures only the first seed. |

@@ -53,13 +53,6 @@ impl Spell {
         std::mem::replace(&mut self.end, end) != end
     }
 
-    /// Takes word that the trouble is over at this turn. If it was too brief to stall anybody, it explains nothing.
-    pub fn forget_if_brief(&mut self, turn: TurnNumber, period: Duration) {
-        if period * turn.saturating_sub(self.first) < STALL_OVER_PERIOD {
-            *self = Spell::default();
-        }
-    }
-
     /// Whether it overlaps the turns from `from` to `until`, both included.
     pub fn touches(&self, from: TurnNumber, until: TurnNumber) -> bool {
         from < self.end && self.first <= until

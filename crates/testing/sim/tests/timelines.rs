@@ -192,18 +192,15 @@ fn an_edge_that_was_silent_for_a_moment_is_not_blamed_for_a_stall() {
     assert!(tally.get("stalls of unknown cause") > 0, "{tally}");
 }
 
-/// The known issue `timeline-blames-an-edge`. A player's edge is killed in the lobby, and 11 s later, two turns
-/// into the match, that player restarts its game.
+/// A player's edge is killed in the lobby, and 11 s later, two turns into the match, that player restarts its game.
 #[test]
-#[should_panic(expected = "servers that had no trouble are blamed")]
 fn an_edge_that_was_lost_in_the_lobby_is_not_blamed_for_a_later_restart_of_a_game() {
     let scenario = ironfield_sim::Scenario::mixed(57_000_487, "restarts,gentle,commands").unwrap();
     ironfield_sim::run(&scenario).unwrap_or_else(|violation| panic!("{violation}"));
 }
 
-/// The same known issue. Three players restart their games 7 s after the last fault. The cause is not traced.
+/// Three players restart their games 7 s after the last fault. Their edge has been silent for an instant every second since.
 #[test]
-#[should_panic(expected = "servers that had no trouble are blamed")]
 fn a_sound_edge_is_not_blamed_when_several_players_restart_their_games() {
     let scenario = ironfield_sim::Scenario::mixed(57_003_311, "plain,gentle,gray,drop-in").unwrap();
     ironfield_sim::run(&scenario).unwrap_or_else(|violation| panic!("{violation}"));

@@ -41,6 +41,11 @@ impl Leading<'_> {
             return;
         };
         let Some(needs) = Needs::met_by(self.cx.formats.in_use) else { return };
+        // An edge's faults are dated in turns, so in a lobby or a pause they would never grow old.
+        if !hosted.expects_turns() {
+            let place = &mut led.subscribers.places[seat];
+            (place.edge_faults, place.silent_edge) = Default::default();
+        }
         let now_ms = self.cx.unix_ms_at(self.cx.now);
         let generation = hosted.room.pass_generation(seat);
         let line = self.cx.timelines.get(hosted.id).and_then(|it| it.seats.get(seat.index()));

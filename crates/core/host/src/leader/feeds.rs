@@ -239,11 +239,9 @@ impl Leading<'_> {
             for (seat, place) in subscribers.places.iter_mut() {
                 if place.holder.is_some_and(|holder| holder.feed == feed) {
                     sequencer.note_edge(self.cx.now, seat, is_heard);
-                    if !is_heard {
-                        place.edge_faults.note(sequencer.turns_closed());
-                        place.silent_edge = Some(feed.edge);
-                    } else if place.silent_edge.take() == Some(feed.edge) {
-                        place.edge_faults.forget_if_brief(sequencer.turns_closed(), *period);
+                    match is_heard {
+                        true => place.on_edge_heard(feed.edge, sequencer.turns_closed(), *period),
+                        false => place.on_edge_silent(feed.edge, sequencer.turns_closed()),
                     }
                 }
             }

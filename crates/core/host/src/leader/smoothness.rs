@@ -4,6 +4,7 @@ use crate::context::Context;
 use crate::feeds::Feed;
 use crate::group::command::Slot;
 use crate::group::state::{Hosted, State};
+use crate::ids::EdgeId;
 use crate::leader::state::{Leader, Leading};
 use crate::leader::subscribers::{Place, Subscribers};
 use crate::timeline::data::Standstill;
@@ -13,10 +14,11 @@ use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{SeatPing, ServerMessage, Stall};
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::line::{Sample, Transport};
-use ironfield_protocol::smoothness::{is_stall, last_turn_of};
+use ironfield_protocol::smoothness::{STALL_OVER_PERIOD, is_stall, last_turn_of};
 use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{MatchSpec, Seat, TurnNumber, frame};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// A client's word on how long ago its stall ended is believed up to this.
 const REPORTED_WITHIN_MS: u32 = 10_000;
@@ -52,6 +54,23 @@ fn lag_turns(hosted: &Hosted, seat: Seat, place: &Place) -> u16 {
 }
 
 impl Place {
+    pub(super) fn on_edge_silent(&mut self, edge: EdgeId, turn: TurnNumber) {
+        if self.silent_edge.is_none_or(|(silent, ..)| silent != edge) {
+            self.silent_edge = Some((edge, turn, self.edge_faults));
+        }
+        self.edge_faults.note(turn);
+    }
+
+    /// A silence that was too brief to stall anybody explains nothing, and does not prolong an earlier fault.
+    pub(super) fn on_edge_heard(&mut self, edge: EdgeId, turn: TurnNumber, period: Duration) {
+        if let Some((silent, since, earlier)) = self.silent_edge.take()
+            && silent == edge
+            && period * turn.saturating_sub(since) < STALL_OVER_PERIOD
+        {
+            self.edge_faults = earlier;
+        }
+    }
+
     /// Whether the seat's edge fell silent, was missing a turn or sent players away, at about this turn or since.
     pub(super) fn was_edge_lost_since(&self, turn: TurnNumber, spec: &MatchSpec) -> bool {
         self.was_edge_lost(turn, TurnNumber::MAX, spec)

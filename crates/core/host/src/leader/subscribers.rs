@@ -9,6 +9,7 @@ use crate::outbox::EdgeFrames;
 use ironfield_core_room::Room;
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::signal::SignalRate;
+use ironfield_protocol::smoothness::Spell;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, ToEdge};
 use ironfield_protocol::{PassGeneration, PerSeat, Seat, SeatSet, TurnNumber};
 use std::collections::BTreeMap;
@@ -120,9 +121,9 @@ pub(super) struct Place {
     pub(super) round_trip_ms: u16,
     pub(super) lag_turns: u16,
     /// The turns at which its player's edge has lately fallen silent, or been missing a turn.
-    pub(super) edge_faults: ironfield_protocol::smoothness::Spell,
-    /// The edge that last fell silent, which the player may have left since.
-    pub(super) silent_edge: Option<EdgeId>,
+    pub(super) edge_faults: Spell,
+    /// The edge that last fell silent, which the player may have left since, at which turn, and `edge_faults` until then.
+    pub(super) silent_edge: Option<(EdgeId, TurnNumber, Spell)>,
 }
 
 /// The client connection that holds a seat, and the feed that it is behind.
