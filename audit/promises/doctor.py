@@ -277,7 +277,7 @@ def lose_young_with_404(_, calls):
 
 
 DOSES_OF_TOGETHER = [
-    ("Q4", lambda h, c: call(c, "list", lambda l: l.get("listed") is not None)["listed"].append(["ours 30", "0"])),
+    ("Q4", lambda h, c: call(c, "list", lambda l: l.get("listed") is not None)["listed"].append(["sequel of theirs 0", "0"])),
     ("Q6", lose_young_with_404),
     ("Q137", lambda h, c: first(c, e="sequel").update(turns=1)),
     ("Q143", lambda h, c: [line["seals"].remove("0001") for line in c if "0001" in line.get("seals", [])]),
