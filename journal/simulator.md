@@ -654,3 +654,17 @@ Besides those, 2 of 150 seeds of `--overload` from 54,000,000 failed on the thir
 | 56000020 | Two groups returned to a shunned and restarted host after 90 s and 154 s, and so leaders moved too late. We first took that for an oscillation. | Not traced, and not listed. The seed passes on 4923f88b. |
 
 The control plane's simulation played seeds 5100 to 5139 in each of its four stories, near 0b6e0ff8. One failed, because the lost cell's story used one idempotency key for two matches. With that mended, all 40 of that story passed.
+
+## The sweep from 58,000,000
+
+20,000 fresh seeds of `--all` ran on the server of 654de8dd, in nine minutes on 22 cores. Seven failed, and none with a changed turn or a lost input.
+
+| Seed | What happened | State |
+|---|---|---|
+| 58009073 | **A timeline blamed an edge** for a restart during a recovery check. | [Fixed](bugs/an-edges-fault-never-grew-old.md). |
+| 58006978 | The oracle names `founding-stalls`. | Listed. |
+| 58003727 | One side's state of a desync was not collected. Its player's edge was partitioned 0.7 s before the flag, so we suspect a lost vouch. | Not traced: `desync-state-is-not-collected`. |
+| 58004921 | A sealed replica failed twice to assemble a replay, and then tried no more. We suspect that it waits for wiped hosts to deny a segment. | Not traced: `aborted-match-is-not-archived`. |
+| 58015090 | A sealed group's damaged segment stayed on a disk. | Not traced: `damaged-segment-stays`. |
+| 58016994 | An `accept-loss` succeeded among two undos and a `give-up`, and a disk did not have it in the end. | Not traced. Listed by its symptom, under `undo-outranks-a-later-loss`. |
+| 58019849 | A grown cell still moved replicas when it should have been seen whole, as in 55000644. | Not traced: `replicas-keep-moving`. |

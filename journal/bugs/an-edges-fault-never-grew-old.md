@@ -1,6 +1,6 @@
 # An edge's fault never grew old
 
-**State:** fixed. **Found by:** the simulator's seeds 57000487 and 57003311.
+**State:** fixed. **Found by:** the simulator's seeds 57000487, 57003311 and 58009073.
 
 ## How it showed
 
@@ -17,8 +17,10 @@ A leader keeps the run of turns in which a seat's edge last had trouble, and bla
 
 A seat that connects while no turns flow starts with a clean record, and a brief silence puts back the record from before it. Both only withhold blame, so the stall's cause is then `unknown`.
 
-Both seeds had games that restarted, so we first thought of never blaming an edge for those. That would have hidden the two causes from the seeds, and left them for every other stall.
+The first version forgot that no turn closes in a recovery check either, and the next sweep found that. Faults are still dated in turns, so a player who stays connected through such a wait keeps its edge's record.
+
+The first two seeds had games that restarted, so we first thought of never blaming an edge for those. That would have hidden the two causes from the seeds, and left them for every other stall.
 
 ## Test
 
-`an_edge_that_was_lost_in_the_lobby_is_not_blamed_for_a_later_restart_of_a_game` and `a_sound_edge_is_not_blamed_when_several_players_restart_their_games`. Both failed before.
+`an_edge_that_was_lost_in_the_lobby_is_not_blamed_for_a_later_restart_of_a_game` and `a_sound_edge_is_not_blamed_when_several_players_restart_their_games`, and `an_edge_that_was_lost_in_a_hold_is_not_blamed_for_a_later_restart_of_a_game`. Each failed before.

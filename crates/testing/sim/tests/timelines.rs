@@ -205,3 +205,10 @@ fn a_sound_edge_is_not_blamed_when_several_players_restart_their_games() {
     let scenario = ironfield_sim::Scenario::mixed(57_003_311, "plain,gentle,gray,drop-in").unwrap();
     ironfield_sim::run(&scenario).unwrap_or_else(|violation| panic!("{violation}"));
 }
+
+/// A player's edge is partitioned during a recovery check, in which no turn closes, and 7 s later that player restarts its game.
+#[test]
+fn an_edge_that_was_lost_in_a_hold_is_not_blamed_for_a_later_restart_of_a_game() {
+    let scenario = ironfield_sim::Scenario::mixed(58_009_073, "plain,backups,officials").unwrap();
+    ironfield_sim::run(&scenario).unwrap_or_else(|violation| panic!("{violation}"));
+}

@@ -41,8 +41,8 @@ impl Leading<'_> {
             return;
         };
         let Some(needs) = Needs::met_by(self.cx.formats.in_use) else { return };
-        // An edge's faults are dated in turns, so in a lobby or a pause they would never grow old.
-        if !hosted.expects_turns() {
+        // An edge's faults are dated in turns, so in a lobby, a pause or a hold they would never grow old.
+        if !hosted.expects_turns() || !hosted.may_go_on() {
             let place = &mut led.subscribers.places[seat];
             (place.edge_faults, place.silent_edge) = Default::default();
         }
