@@ -667,4 +667,4 @@ The control plane's simulation played seeds 5100 to 5139 in each of its four sto
 | 58004921 | A sealed replica failed twice to assemble a replay, and then tried no more. We suspect that it waits for wiped hosts to deny a segment. | Not traced: `aborted-match-is-not-archived`. |
 | 58015090 | A sealed group's damaged segment stayed on a disk. | Not traced: `damaged-segment-stays`. |
 | 58016994 | An `accept-loss` succeeded among two undos and a `give-up`, and a disk did not have it in the end. | Not traced. Listed by its symptom, under `undo-outranks-a-later-loss`. |
-| 58019849 | A grown cell still moved replicas when it should have been seen whole, as in 55000644. | Not traced: `replicas-keep-moving`. |
+| 58019849 | A host still held a replica 34 s after its replacement. It was dropping such replicas one every few seconds. | Not traced: `replaced-replicas-linger`. |
