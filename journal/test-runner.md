@@ -25,6 +25,7 @@ Two runs of `.ci/run` in a row failed by chance. The tests on real time were the
 | `nginx_does_not_hide_origins_that_hang_…` | 1 of 6 | A round of requests that straddles the head's expiry takes over a minute, and has one old answer. The wait ended with it | `until` always makes one attempt that begins after its limit |
 | `a_lost_cells_matches_are_cut_off_once_…` | 1 of 11 | The lead had just moved. A new leader stores its list with the first missing segment, and the test took the list's count for turns that the store had | It also waits for the list's segments |
 | `a_batch_from_after_a_bucket_was_emptied_…` | 1 of 7 | A host read the mark just before the test deleted it, found its check-in gone, and voided the store with a random mark | A mark may be there only if it is a new one, and a host has logged that |
+| The same test, after that | Once | A new mark appeared, and no host had voided one. All three hosts' first claims had timed out in SeaweedFS, so one of those probably landed after the deletion. We did not see that request | It judges the requests that the hosts send after the deletion, and that the old mark is not back |
 | `hosts_that_died_one_after_the_other_…` | Once | It slept until the hosts had parted from the dead one, which took from 0.3 to 5.8 s | It waits for `ironfield_hosts_parted` |
 
 **Wrong guesses.** The searches' test was thought to fail because searches rest, and the rooms' own cost was subtracted. That cost is a fortieth of the whole, and the

@@ -124,16 +124,23 @@ fn a_batch_from_after_a_bucket_was_emptied_does_not_bring_its_mark_back() {
     let (lab, bucket) = cell_on_seaweed("");
     let old = bucket.read("cells/0/mark");
     let created = lab.api(1).create("k", serde_json::json!({ "spec": { "turn_hz": 50 } }));
-    bucket.delete("cells/");
-    created
-        .passes
-        .iter()
-        .zip([true, false])
-        .for_each(|(pass, is_honest)| drop(play(pass, is_honest)));
-    (1..=3).for_each(|it| lab.await_problem(1, &format!("Host {it} does not find the cell's")));
+    let requests = bucket.requests_during(|| {
+        bucket.delete("cells/");
+        created
+            .passes
+            .iter()
+            .zip([true, false])
+            .for_each(|(pass, is_honest)| drop(play(pass, is_honest)));
+        (1..=3).for_each(|it| lab.await_problem(1, &format!("Host {it} does not find the cell's")));
+    });
+    // A host's losing claim from its start can wait in SeaweedFS for over 10 s, and then land. It has another mark.
+    assert_ne!(
+        bucket.send(reqwest::Method::GET, "cells/0/mark", ""),
+        Some(old),
+        "the mark is back"
+    );
     // A host that read the mark just before the deletion finds its check-in gone, and voids the store with a random mark.
-    if !bucket.keys("cells/0/mark").is_empty() {
-        assert_ne!(bucket.read("cells/0/mark"), old, "the mark is back");
+    if requests.iter().any(|it| it.starts_with("PUT /bucket/cells/0/mark")) {
         let log = |host| std::fs::read_to_string(lab.path(&format!("node-{host}.log"))).unwrap();
         until("a host says that it has voided the mark", || {
             (1..=3).find(|&host| log(host).contains("lacks this host's latest check-in"))
