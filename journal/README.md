@@ -153,6 +153,7 @@ before the first release.
 | [traced-bursts](traced-bursts.md) | What the slowest commands of a failover wait for, and what is left. |
 | [bystanders](bystanders.md) | Who feels a dead machine, where the cores go meanwhile, and why TLS cannot be made much cheaper. |
 | [moves-and-searches](moves-and-searches.md) | Why the burst over TLS got worse: late standbys, crowded moves and searches. It has the roofline. |
+| [spreading-moves](spreading-moves.md) | Why a dead machine's clients moved all at once, the end of the guests' class, and both bursts beside version 0.3. |
 | [peak-load](peak-load.md) | Zones, regions and large matches hold at full size, and the bursts still miss. |
 | [seats](seats.md) | A match has 1 to 250 seats, and one of up to eight keeps its bytes. |
 | [smoothness](smoothness.md) | Clients report their stalls, the leader adds them up, and replicas keep a timeline in memory. |

@@ -2,7 +2,7 @@
 
 **The problem.** In `burst-udp`, bystanders' commands had a p99 of 190 to 330 ms in the fault's first second. `burst-tls` was worse than in fd37aaa1, and broke P10 and P12 ([the last trace](moves-and-searches.md)).
 
-**The result.** RESULT
+**The result.** **Both rows still miss their bounds, and [both are worse than fd37aaa1](#the-final-runs).** We made three changes. The moves are now spread, but the unshortened runs show no gain from any of the three.
 
 ## What the probes showed
 
@@ -53,4 +53,28 @@ Our first rule, which asked whether a room has one feed, changed neither figure.
 
 ## The final runs
 
-FINAL
+`scripts/acceptance` ran each row unshortened, with balancing on, on one machine with 32 cores. The builds took turns, and these are all twelve runs. Each one missed its row's bounds.
+fd37aaa1's servers were played by c8554496's bots, with ded82380's change that gives them the store as a bucket. So the bots differ too. Times are in milliseconds.
+
+| Row | Servers | Waited, s | Bystanders' first two seconds; their worst | Gap p99, longest | Join p99 | Violations | µs a match-turn | Bots' cores; late at most |
+|---|---|---|---|---|---|---|---|---|
+| `burst-udp` | 4923f88b | 2 | 206, 172; 295 | 325, 365 | 1,946 | 0 | 106 | 11.5; 790 |
+| | | 5 | 231, 198; 332 | 372, 426 | 2,253 | **2:** P10 | 107 | 11.6; 2,042 |
+| | | 49 | 253, 253; 427 | 930, 1,126 | 2,221 | **738:** P8, P10 | 110 | 12.5; 322 |
+| | fd37aaa1 | 1 | 234, 173; 262 | 289, 399 | 1,658 | 0 | 98 | 10.4; 672 |
+| | | 1 | 205, 121; 205 | 317, 349 | 578 | 0 | 97 | 10.4; 201 |
+| | | 12 | 238, 127; 238 | 313, 346 | 1,754 | 0 | 102 | 11.0; 288 |
+| `burst-tls` | 4923f88b | 5 | 312, 312; 482 | 584, 628 | 2,266 | **109:** P10 | 120 | 14.4; 494 |
+| | | 3 | 334, 402; 413 | 490, 756 | 2,125 | **68:** P10, P12 | 119 | 14.5; 2,637 |
+| | | 3 | 292, 351; 351 | 471, 764 | 2,298 | **11:** P10 | 119 | 14.4; 429 |
+| | fd37aaa1 | 15 | 370, 303; 370 | 436, 648 | 2,125 | **282:** P10, P12 | 114 | 13.3; 198 |
+| | | 10 | 362, 247; 362 | 413, 614 | 1,398 | **8:** P10, P12 | 113 | 13.4; 234 |
+| | | 3 | 293, 230; 293 | 379, 452 | 1,386 | 0 | 115 | 13.5; 264 |
+
+The promises named are those of each run's first listed violations.
+
+- **The new build costs more in every run:** the servers 8% over UDP and 5% over TLS, and the bots about one core. On cores this full, that is the likeliest reason for the rest. We found no one function that has it.
+- **The first second is about as it was, and the next is worse,** by about 70 ms over UDP and 100 over TLS. The longer spread now puts moves there. So it may have cost more than it gained, and no unshortened run has it alone.
+- **Over UDP, the worst second was never the fault's.** In the two quiet runs, bystanders had up to 295 and 332 ms between 9 and 21 s after it, with the host still dead, and the second had 317 again after the return.
+  Those runs' bots were up to 0.8 and 2 s late, and we did not learn when or why. fd37aaa1's first run had something like it, 4 s after the fault. The shortened runs ended too soon to show it.
+- **Over TLS, calm seconds have about 250 ms against 215.** fd37aaa1 breaks P10 and P12 there too when its cores wait.
