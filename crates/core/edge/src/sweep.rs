@@ -143,7 +143,7 @@ impl Edge {
     }
 
     fn expire(&mut self, now: Time) {
-        self.gate.sweep();
+        self.gate.sweep(now);
         self.debts.expire(now);
         self.routing.cut_off.expire(now);
         self.pages.expire(now);

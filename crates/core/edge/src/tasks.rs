@@ -17,6 +17,23 @@ const NOTICES_BYTES_MAX: usize = 4096;
 const BACKLOG_WAIT_MAX: Duration = Duration::from_secs(2);
 
 impl Edge {
+    /// Whether the driver should [`accept`](Self::accept) the sender of a first packet. If not, it drops the packet.
+    /// One that has echoed a cookie has been answered before, and so may finish.
+    pub fn has_time_for(&self, now: Time, source: Source) -> bool {
+        source.is_verified
+            || !self.advice.is_short_of_time(now)
+            || self.gate.has_short_queue(source)
+    }
+
+    /// Tells the edge that a connection which it has just taken in has finished its handshake. Its `Hello` is read ahead
+    /// of other callers' handshakes, or its own might have been for nothing.
+    pub fn note_handshake(&mut self, now: Time, id: ConnId) {
+        if let Some(conn) = self.conns.get_mut(id) {
+            conn.is_readable = true;
+            self.scheduler.push(Class::Turn, Work::Read(id), now);
+        }
+    }
+
     /// Takes in a connection that has been waiting since `arrived`. That must be its own time of
     /// arrival, since its time to show a ticket is counted from then.
     ///

@@ -186,9 +186,11 @@ impl Clients {
     pub fn receive_datagrams(&mut self, now: Time, edge: &mut Edge) -> bool {
         let udp = self.scratch.udp.as_mut();
         let has_unread = udp.is_some_and(|udp| udp.receive(now, live::Intake { now, edge }));
-        while let Some(caller) = self.udp().and_then(|udp| udp.server.next_caller()) {
-            let source = Source { ip: caller.ends.client.ip(), is_verified: caller.is_verified };
-            let id = self.add(now, now, Slot::Calling(caller), source, edge);
+        let source = |it: Caller| Source { ip: it.ends.client.ip(), is_verified: it.is_verified };
+        while let Some(udp) = self.udp()
+            && let Some(caller) = udp.server.next_caller_if(|it| edge.has_time_for(now, source(it)))
+        {
+            let id = self.add(now, now, Slot::Calling(caller), source(caller), edge);
             edge.readable(now, id);
         }
         while let Some(udp) = &mut self.scratch.udp
@@ -201,13 +203,10 @@ impl Clients {
             } else {
                 udp.adopt(handle, ConnId(self.slots.vacant_key()));
                 let source = Source { ip: udp.server.address(handle).ip(), is_verified: true };
-                self.add(
-                    now,
-                    now,
-                    Client::slot(ClientStream::new(Transport::Datagram(handle), false)),
-                    source,
-                    edge,
-                )
+                let slot = Client::slot(ClientStream::new(Transport::Datagram(handle), false));
+                let id = self.add(now, now, slot, source, edge);
+                edge.note_handshake(now, id);
+                id
             };
             if self.slots.contains(id.0) {
                 self.retry(now, id, has_hung_up, edge);

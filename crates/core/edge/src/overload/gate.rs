@@ -7,6 +7,8 @@
 //! - When the gate is full, the address that holds the most places loses one. Addresses that may be
 //!   forged are weighed apart from verified ones, so neither kind can take the other's half.
 //! - An address that uses many turns without showing a ticket gets only spare time until it does.
+//! - A thread that is short of time lets only as many first packets wait as it answers promptly. It ignores the
+//!   others, since in a longer queue every caller would give up before it had been served.
 //!
 //! There is no fixed rate for an address, because one carrier's NAT can hide thousands of honest
 //! players who all reconnect at once.
@@ -17,6 +19,7 @@ use ironfield_protocol::Time;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr};
+use std::time::Duration;
 
 /// The most connections that one address may have waiting. Their handshakes take about a third of a
 /// second.
@@ -26,6 +29,13 @@ const WAITING_PER_ADDRESS_MAX: usize = 1024;
 /// honest crowd shows its first ticket well before that, even if every connection's first message
 /// is read before any second one.
 const READS_WITHOUT_TICKET_MAX: usize = 3 * WAITING_PER_ADDRESS_MAX;
+
+/// A short queue is one that is read within about this time. An ignored client asks again a little sooner, so the
+/// thread is not left without callers.
+const SHORT_QUEUE_LASTS: Duration = Duration::from_millis(250);
+
+/// A queue of this length is short, however few have been read lately.
+const SHORT_QUEUE_MIN: usize = 16;
 
 /// One connection's entry in the gate.
 struct Place {
@@ -81,11 +91,23 @@ pub struct Gate {
     verified: Half,
     unverified: Half,
     next_order: u64,
+    /// How many addresses have a connection that waits to be read.
+    addresses_waiting: usize,
+    /// The reads of the last [`SHORT_QUEUE_LASTS`] and of the present one, and when that ends.
+    reads: [usize; 2],
+    count_reads_until: Time,
 }
 
 impl Gate {
     pub fn len(&self) -> usize {
         self.places.len()
+    }
+
+    /// Whether a new caller from `source` would be read promptly.
+    pub fn has_short_queue(&self, source: Source) -> bool {
+        let short = SHORT_QUEUE_MIN.max(self.reads[0]).max(self.reads[1]);
+        self.addresses_waiting < short
+            && self.addresses.get(&subscriber(source)).is_none_or(|it| it.waiting.len() < short)
     }
 
     /// Gives a place to a connection that called at `arrived`. Returns false, and gives none, if
@@ -134,7 +156,8 @@ impl Gate {
         if address.idle.remove(&place.order).is_some() {
             place.order = order;
             address.waiting.insert(order, conn);
-            let source = place.source;
+            let (source, is_first) = (place.source, address.waiting.len() == 1);
+            self.addresses_waiting += usize::from(is_first);
             self.schedule_first(now, source, scheduler);
         }
     }
@@ -147,7 +170,9 @@ impl Gate {
             place.order = order;
             address.idle.insert(order, conn);
             address.reads_without_ticket += 1;
-            let source = place.source;
+            let (source, was_last) = (place.source, address.waiting.is_empty());
+            self.addresses_waiting -= usize::from(was_last);
+            self.reads[1] += 1;
             self.schedule_first(now, source, scheduler);
         }
     }
@@ -170,7 +195,8 @@ impl Gate {
         let half = if source.is_verified { &mut self.verified } else { &mut self.unverified };
         half.ranks.remove(&address.rank(source));
         half.places -= 1;
-        address.waiting.remove(&order);
+        let was_last = address.waiting.remove(&order).is_some() && address.waiting.is_empty();
+        self.addresses_waiting -= usize::from(was_last);
         address.idle.remove(&order);
         if address.len() > 0 {
             half.ranks.insert(address.rank(source));
@@ -179,7 +205,10 @@ impl Gate {
     }
 
     /// Forgets the addresses that have held no place since the last call.
-    pub fn sweep(&mut self) {
+    pub fn sweep(&mut self, now: Time) {
+        if now >= self.count_reads_until {
+            (self.reads, self.count_reads_until) = ([self.reads[1], 0], now + SHORT_QUEUE_LASTS);
+        }
         self.addresses.retain(|_, address| {
             let was_recent = address.is_recent;
             address.is_recent = address.len() > 0;

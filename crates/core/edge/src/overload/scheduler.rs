@@ -5,6 +5,9 @@
 //! The second half goes first to work that is past its deadline: usually to the class with the
 //! tightest promise, and now and then to each overdue class in turn, so that none starves.
 //!
+//! Polling is not scheduled, and grows with the retries of clients that are kept waiting. So after a long poll,
+//! players' work gets as long again before the next.
+//!
 //! A queued write names only a room or a connection, and carries all that is owed when its time
 //! comes. A turn may wait a little longer than the usual period, so under pressure two turns share a
 //! packet and cost half as much. If the pressure lasts, `pairing` makes them do so.
@@ -19,6 +22,9 @@ use std::time::Duration;
 
 /// The longest that a thread works before it polls again. A turn that arrives meanwhile waits.
 const TIME_SLICE: Duration = Duration::from_millis(6);
+
+/// The longest that players' work may put off a poll. A thread that was frozen in one is owed no more.
+const OWED_MAX: Duration = Duration::from_millis(500);
 
 /// The overdue classes take turns in the second half of one slice in this many. On a full thread
 /// turns are always overdue, so this eighth of it is all that late joiners can take from them.
@@ -171,6 +177,10 @@ pub struct Scheduler {
     is_latest_a_handshake: bool,
     /// Where the slice goes on after the driver has polled, if it was interrupted, and otherwise zero.
     resumes_at: Duration,
+    /// When the driver was sent to poll, if it left work undone and has not come back yet.
+    left_at: Option<Time>,
+    /// Until when one slice follows another with no poll, while players have work queued.
+    owed_until: Time,
     /// The number of the current slice.
     slice: u64,
     /// When each class was last served.
@@ -210,17 +220,24 @@ impl Scheduler {
 
     /// Returns the work to do now. `None` ends the time slice, and the next call begins another.
     pub fn pop(&mut self, now: Time) -> Option<(Class, Work)> {
-        let began = *self.slice_began.get_or_insert(now - self.resumes_at);
-        let (class, work) = loop {
+        if let Some(left_at) = self.left_at.take() {
+            self.owed_until = now + (now - left_at).min(OWED_MAX);
+        }
+        let (began, class, work) = loop {
+            let began = *self.slice_began.get_or_insert(now - self.resumes_at);
             let chosen = self.choose(now, now - began);
             let Some((class, work, deadline)) =
                 chosen.and_then(|it| self.queues[it as usize].pop())
             else {
                 self.end_slice(now - began);
+                if now < self.owed_until && self.has_players_work() {
+                    continue;
+                }
+                (self.left_at, self.owed_until) = ((!self.is_empty()).then_some(now), now);
                 return None;
             };
             if self.begin(class, work, deadline) {
-                break (class, work);
+                break (began, class, work);
             }
         };
         self.latest_task_at = now - began;
@@ -306,6 +323,10 @@ impl Scheduler {
 
     pub fn is_empty(&self) -> bool {
         self.queues.iter().all(|queue| queue.entries.is_empty())
+    }
+
+    fn has_players_work(&self) -> bool {
+        self.queues[..=Class::Turn as usize].iter().any(|queue| !queue.entries.is_empty())
     }
 
     /// The live turns' work that is queued, numbered in the order in which it will be done.

@@ -91,10 +91,12 @@ impl EdgeDriver {
             self.udp.server.receive_and_offer(now, SocketAddr::from(from).into(), &bytes, offer);
             self.charge(world.scenario.load.costs.read, world);
         }
-        while let Some(caller) = self.udp.server.next_caller() {
-            let source = Source { ip: caller.ends.client.ip(), is_verified: caller.is_verified };
-            let conn =
-                self.accept(self.now, Client::Calling(caller), source, SocketKind::Shared, world);
+        let source = |it: Caller| Source { ip: it.ends.client.ip(), is_verified: it.is_verified };
+        while let Some(caller) =
+            self.udp.server.next_caller_if(|it| self.core.has_time_for(now, source(it)))
+        {
+            let (client, source) = (Client::Calling(caller), source(caller));
+            let conn = self.accept(self.now, client, source, SocketKind::Shared, world);
             self.core.readable(now, conn);
         }
         while let Some(event) = self.udp.server.next_event() {
@@ -106,7 +108,9 @@ impl EdgeDriver {
                 self.udp.server.set_owner(handle, self.clients.vacant_key() as u32);
                 self.udp.owners.insert(handle, ConnId(self.clients.vacant_key()));
                 let source = Source { ip, is_verified: true };
-                self.accept(self.now, Client::Udp(client), source, SocketKind::Shared, world);
+                let conn =
+                    self.accept(self.now, Client::Udp(client), source, SocketKind::Shared, world);
+                self.core.note_handshake(now, conn);
             }
             let Some(&conn) = self.udp.owners.get(&handle) else { continue };
             if self.udp.server.closed(handle).is_some() && self.core.hung_up(now, conn) {

@@ -51,21 +51,28 @@ struct Request {
 #[derive(Default)]
 pub struct Unauthenticated {
     requests: HashMap<Ends, Request>,
-    unreported: VecDeque<Caller>,
+    /// The requests that the driver has not been asked about. Most of a crowd's get no further.
+    arrived: VecDeque<(Ends, Request)>,
 }
 
 impl Unauthenticated {
-    /// Notes a sender's newest request. A request that may be forged never replaces a verified one.
-    pub fn note(&mut self, now: Time, ends: Ends, request: Wanted) {
+    pub fn note(&mut self, now: Time, ends: Ends, wanted: Wanted) {
+        self.arrived.push_back((ends, Request { wanted, since: now }));
+    }
+
+    /// Keeps a sender's newest request, and returns whether it had none waiting. A request that may be forged never
+    /// replaces a verified one.
+    fn keep(&mut self, ends: Ends, request: Request) -> bool {
         match self.requests.entry(ends) {
             Entry::Occupied(noted)
-                if noted.get().wanted.is_verified() && !request.is_verified() => {}
-            Entry::Occupied(mut noted) => noted.get_mut().wanted = request,
+                if noted.get().wanted.is_verified() && !request.wanted.is_verified() => {}
+            Entry::Occupied(mut noted) => noted.get_mut().wanted = request.wanted,
             Entry::Vacant(place) => {
-                self.unreported.push_back(Caller { ends, is_verified: request.is_verified() });
-                place.insert(Request { wanted: request, since: now });
+                place.insert(request);
+                return true;
             }
         }
+        false
     }
 }
 
@@ -77,7 +84,18 @@ impl Server {
 
     /// Takes the next sender that has begun to wait for an answer.
     pub fn next_caller(&mut self) -> Option<Caller> {
-        self.callers.unreported.pop_front()
+        self.next_caller_if(|_| true)
+    }
+
+    /// The same, but forgets each sender that `is_wanted` refuses, as if the network had lost its packet.
+    pub fn next_caller_if(&mut self, is_wanted: impl Fn(Caller) -> bool) -> Option<Caller> {
+        loop {
+            let (ends, request) = self.callers.arrived.pop_front()?;
+            let caller = Caller { ends, is_verified: request.wanted.is_verified() };
+            if is_wanted(caller) && self.callers.keep(ends, request) {
+                return Some(caller);
+            }
+        }
     }
 
     /// Forgets a sender, as if the network had lost its packet.
