@@ -43,7 +43,7 @@ use client::{advice, alternatives, conn, standby, table};
 use ironfield_protocol::beat::BeatTimer;
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_protocol::{CellId, NodeId, Time};
-use overload::{capacity, debts, gate, pairing, scheduler, strain};
+use overload::{capacity, debts, door, gate, pairing, scheduler, strain};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use upstream::{connection, routing, verdicts};
@@ -56,6 +56,7 @@ pub struct Edge {
 
     conns: table::Conns,
     scheduler: scheduler::Scheduler,
+    door: door::Door,
     gate: gate::Gate,
     /// The connection that the driver is reading, and since when.
     reading: Option<(ConnId, Time)>,
@@ -105,6 +106,7 @@ impl Edge {
             unix_s: 0,
             conns: table::Conns::with_capacity(settings.clients_max),
             scheduler: scheduler::Scheduler::new(settings.budgets),
+            door: door::Door::default(),
             gate: gate::Gate::default(),
             reading: None,
             lingering: BTreeSet::new(),

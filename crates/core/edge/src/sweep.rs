@@ -143,7 +143,8 @@ impl Edge {
     }
 
     fn expire(&mut self, now: Time) {
-        self.gate.sweep(now);
+        self.gate.sweep();
+        self.adjust_door(now);
         self.debts.expire(now);
         self.routing.cut_off.expire(now);
         self.pages.expire(now);
@@ -332,6 +333,9 @@ impl Edge {
 
     /// Fails if a client has waited too long for something that the edge owes it. A client whose
     /// socket is full, or that has every turn which it may see, is not waiting for the edge.
+    ///
+    /// A player that waits only for a full thread to get to it is kept. The other edges are probably full too, and
+    /// without a connection it would soon count as a quitter.
     fn check_progress(&mut self, now: Time, id: ConnId) -> Result<(), Disconnect> {
         let state = self.conns.get(id).map(|conn| &conn.state);
         let is_next = matches!(state, Some(ConnState::Admitted(it)) if self.is_fan_out_coming(it));
@@ -344,7 +348,11 @@ impl Edge {
             && client
                 .waiting_since
                 .is_some_and(|it| it < self.feeds[client.feed].snapshot_lookups.still_finding_at);
-        if has_all || is_next || is_on_its_way || conn.blocked_since.is_some() {
+        let is_queued = self.advice.is_short_of_time(now)
+            && matches!(client.role, Role::Player(_))
+            && client.is_at_turns()
+            && !feed.waiters.contains(&id);
+        if has_all || is_next || is_queued || is_on_its_way || conn.blocked_since.is_some() {
             client.waiting_since = None;
         } else if now - *client.waiting_since.get_or_insert(now) >= WAITING_FOR_MAX {
             return Err((CloseReason::Overloaded, "this edge has made no progress for the client"));

@@ -17,14 +17,6 @@ const NOTICES_BYTES_MAX: usize = 4096;
 const BACKLOG_WAIT_MAX: Duration = Duration::from_secs(2);
 
 impl Edge {
-    /// Whether the driver should [`accept`](Self::accept) the sender of a first packet. If not, it drops the packet.
-    /// One that has echoed a cookie has been answered before, and so may finish.
-    pub fn has_time_for(&self, now: Time, source: Source) -> bool {
-        source.is_verified
-            || !self.advice.is_short_of_time(now)
-            || self.gate.has_short_queue(source)
-    }
-
     /// Tells the edge that a connection which it has just taken in has finished its handshake. Its `Hello` is read ahead
     /// of other callers' handshakes, or its own might have been for nothing.
     pub fn note_handshake(&mut self, now: Time, id: ConnId) {
@@ -180,6 +172,12 @@ impl Edge {
                 return task;
             }
         }
+    }
+
+    /// Whether the driver should send no datagrams until it is time to poll. After a long poll every client is owed an
+    /// acknowledgement, which should share a packet with its turns and not go ahead of them.
+    pub fn holds_packets(&self) -> bool {
+        self.scheduler.is_making_up()
     }
 
     /// Whether work was left over from the last time slice, in which case the driver should not

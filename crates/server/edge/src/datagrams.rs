@@ -31,6 +31,7 @@ pub struct Datagrams {
     socket: UdpSocket,
     batch: Batch,
     watched: bool,
+    thinning: u32,
     /// The time spent receiving packets from anybody but a client, which is no cost of live matches.
     time_on_strangers: Duration,
     /// This thread's part of the gauge of connections.
@@ -56,8 +57,8 @@ pub fn bind(config: &mut Config, connections_max: usize) -> io::Result<Vec<Datag
         socket.set_sender(config.tuning.udp_sender)?;
         let secrets = config.keys.datagram_secrets();
         let server = Server::new(ServerConfig { secrets, node, shard, shards, connections_max })?;
-        let (batch, time_on_strangers) = Default::default();
-        Ok(Datagrams { server, socket, batch, watched: false, time_on_strangers, published: 0 })
+        let (batch, watched, thinning, time_on_strangers, published) = Default::default();
+        Ok(Datagrams { server, socket, batch, watched, thinning, time_on_strangers, published })
     };
     sockets.into_iter().zip(0..).map(serve).collect()
 }
@@ -80,6 +81,15 @@ impl Datagrams {
             _ => return,
         };
         self.watched ^= changed.is_ok();
+    }
+
+    /// Follows [`Edge::thinning`](ironfield_core_edge::Edge::thinning).
+    pub fn set_thinning(&mut self, halvings: u32) {
+        if std::mem::replace(&mut self.thinning, halvings) != halvings
+            && let Err(error) = crate::thinning::set(&mut self.socket, halvings)
+        {
+            tracing::warn!(%error, "could not change the UDP socket's filter for callers");
+        }
     }
 
     /// Publishes the number of UDP connections. The SDK falls back to TLS silently, so this metric

@@ -16,6 +16,7 @@ mod listeners;
 mod pass_shares;
 mod sheddable;
 mod telemetry;
+mod thinning;
 mod transport;
 mod unsent;
 mod upstream_ids;

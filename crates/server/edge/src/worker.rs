@@ -48,6 +48,9 @@ const OTHER_EDGES_EVERY: Duration = Duration::from_secs(1);
 /// take less, where there is room for them.
 const BEHIND_AFTER: Duration = Duration::from_millis(500);
 
+/// If reading its clients takes a thread this long, it polls its hosts again before it reads those.
+const STALE_AFTER: Duration = Duration::from_millis(20);
+
 /// How long a thread may sleep after a pass.
 #[derive(Clone, Copy)]
 pub enum Wait {
@@ -165,8 +168,9 @@ impl Worker {
             self.maintain(began)?;
         }
         let turns_before = self.edge.stats().turns_received;
-        let has_unread = self.report_what_is_ready(began);
-        self.perform_tasks(began);
+        let has_unread = self.report_clients(began);
+        let read_at = self.report_hosts(began);
+        self.perform_tasks(read_at);
         let took = clock::now() - began;
         self.shared.note_slice(took);
         self.sheddable.note_slice(took);
@@ -217,8 +221,8 @@ impl Worker {
         }
     }
 
-    /// Tells the edge what has arrived. Returns whether some packets had to be left unread.
-    fn report_what_is_ready(&mut self, now: Time) -> bool {
+    /// Tells the edge what has arrived from clients. Returns whether some packets had to be left unread.
+    fn report_clients(&mut self, now: Time) -> bool {
         let mut has_upstream_events = false;
         for event in &self.events {
             match event.token().0 {
@@ -241,13 +245,23 @@ impl Worker {
         let has_unread = self.clients.receive_datagrams(now, &mut self.edge);
         self.clients.receive_copies(now, &mut self.edge);
         self.clients.drop_displaced(now, &mut self.edge);
+        has_unread
+    }
+
+    /// Tells the edge what has arrived from hosts, in the pass that `began` then. Returns when they were read.
+    fn report_hosts(&mut self, began: Time) -> Time {
+        // The pings that follow bear this time. If it were long past, their answers would seem overdue at once.
+        let now = Some(clock::now()).filter(|&it| it - began >= STALE_AFTER).unwrap_or(began);
+        if now != began {
+            self.poll_upstreams(Some(Duration::ZERO));
+        }
         self.read_upstreams(now);
         self.edge.tick(now);
         self.edge.request(Job::FlushUpstreams, now);
         if let Some(called_at) = self.listeners.iter().filter_map(|it| it.called_at).min() {
             self.edge.request(Job::Accept, called_at);
         }
-        has_unread
+        now
     }
 
     /// Performs the tasks of one time slice, which began at `began`.
@@ -297,7 +311,7 @@ impl Worker {
         if let Some(port) = self.clients.webtransport() {
             port.flush();
         }
-        let Some(udp) = self.clients.udp() else { return };
+        let Some(udp) = self.clients.udp().filter(|_| !self.edge.holds_packets()) else { return };
         udp.send_prompt(now);
         if udp.server.has_bulk() {
             self.edge.request(Job::Transmit, now);
@@ -364,6 +378,7 @@ impl Worker {
                 udp.server.note_short_of_time(now);
             }
             udp.server.set_expects_a_crowd(self.edge.expects_a_crowd(now));
+            udp.set_thinning(self.edge.thinning());
             udp.publish(&mut stats);
         }
         stats.sheddable_us = self.sheddable.read(stats.sheddable_us, processor_us);

@@ -32,7 +32,7 @@ pub use client::Client;
 pub use server::{
     Batch, Caller, Ends, Event, Handle, Outgoing, Pacing, Server, ServerConfig, Sink,
 };
-pub use wire::{PACKET_MAX, ROUTED_KIND, SHARD_OFFSET};
+pub use wire::{COOKIE_OFFSET, INIT_KIND, PACKET_MAX, ROUTED_KIND, SHARD_OFFSET};
 
 /// Why a connection is over. Bytes that had arrived in order can still be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -12,6 +12,10 @@ pub const PACKET_MAX: usize = 1199;
 pub const ROUTED_KIND: u8 = UP;
 /// The position in a routed packet of the byte that names its shard.
 pub const SHARD_OFFSET: usize = 1;
+/// The first byte of a caller's first packet.
+pub const INIT_KIND: u8 = INIT;
+/// Where that packet has its cookie, or zeros.
+pub const COOKIE_OFFSET: usize = 1 + size_of::<KeyHint>();
 
 // The first byte of a packet is its kind. A later version of the protocol adds new kinds.
 const INIT: u8 = 1;

@@ -7,8 +7,6 @@
 //! - When the gate is full, the address that holds the most places loses one. Addresses that may be
 //!   forged are weighed apart from verified ones, so neither kind can take the other's half.
 //! - An address that uses many turns without showing a ticket gets only spare time until it does.
-//! - A thread that is short of time lets only as many first packets wait as it answers promptly. It ignores the
-//!   others, since in a longer queue every caller would give up before it had been served.
 //!
 //! There is no fixed rate for an address, because one carrier's NAT can hide thousands of honest
 //! players who all reconnect at once.
@@ -19,7 +17,6 @@ use ironfield_protocol::Time;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr};
-use std::time::Duration;
 
 /// The most connections that one address may have waiting. Their handshakes take about a third of a
 /// second.
@@ -29,13 +26,6 @@ const WAITING_PER_ADDRESS_MAX: usize = 1024;
 /// honest crowd shows its first ticket well before that, even if every connection's first message
 /// is read before any second one.
 const READS_WITHOUT_TICKET_MAX: usize = 3 * WAITING_PER_ADDRESS_MAX;
-
-/// A short queue is one that is read within about this time. An ignored client asks again a little sooner, so the
-/// thread is not left without callers.
-const SHORT_QUEUE_LASTS: Duration = Duration::from_millis(250);
-
-/// A queue of this length is short, however few have been read lately.
-const SHORT_QUEUE_MIN: usize = 16;
 
 /// One connection's entry in the gate.
 struct Place {
@@ -92,10 +82,9 @@ pub struct Gate {
     unverified: Half,
     next_order: u64,
     /// How many addresses have a connection that waits to be read.
-    addresses_waiting: usize,
-    /// The reads of the last [`SHORT_QUEUE_LASTS`] and of the present one, and when that ends.
-    reads: [usize; 2],
-    count_reads_until: Time,
+    pub addresses_waiting: usize,
+    /// How many reads it has ever begun.
+    pub reads: usize,
 }
 
 impl Gate {
@@ -103,11 +92,9 @@ impl Gate {
         self.places.len()
     }
 
-    /// Whether a new caller from `source` would be read promptly.
-    pub fn has_short_queue(&self, source: Source) -> bool {
-        let short = SHORT_QUEUE_MIN.max(self.reads[0]).max(self.reads[1]);
-        self.addresses_waiting < short
-            && self.addresses.get(&subscriber(source)).is_none_or(|it| it.waiting.len() < short)
+    /// How many of an address's connections wait to be read.
+    pub fn waiting_at(&self, source: Source) -> usize {
+        self.addresses.get(&subscriber(source)).map_or(0, |it| it.waiting.len())
     }
 
     /// Gives a place to a connection that called at `arrived`. Returns false, and gives none, if
@@ -172,7 +159,7 @@ impl Gate {
             address.reads_without_ticket += 1;
             let (source, was_last) = (place.source, address.waiting.is_empty());
             self.addresses_waiting -= usize::from(was_last);
-            self.reads[1] += 1;
+            self.reads += 1;
             self.schedule_first(now, source, scheduler);
         }
     }
@@ -205,10 +192,7 @@ impl Gate {
     }
 
     /// Forgets the addresses that have held no place since the last call.
-    pub fn sweep(&mut self, now: Time) {
-        if now >= self.count_reads_until {
-            (self.reads, self.count_reads_until) = ([self.reads[1], 0], now + SHORT_QUEUE_LASTS);
-        }
+    pub fn sweep(&mut self) {
         self.addresses.retain(|_, address| {
             let was_recent = address.is_recent;
             address.is_recent = address.len() > 0;

@@ -5,6 +5,7 @@
 
 pub mod capacity;
 pub mod debts;
+pub mod door;
 pub mod gate;
 pub mod meter;
 pub mod pairing;

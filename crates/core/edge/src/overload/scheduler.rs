@@ -6,7 +6,7 @@
 //! tightest promise, and now and then to each overdue class in turn, so that none starves.
 //!
 //! Polling is not scheduled, and grows with the retries of clients that are kept waiting. So after a long poll,
-//! players' work gets as long again before the next.
+//! players' turns get as long again before the next, and those who are connecting get a part of that.
 //!
 //! A queued write names only a room or a connection, and carries all that is owed when its time
 //! comes. A turn may wait a little longer than the usual period, so under pressure two turns share a
@@ -23,8 +23,14 @@ use std::time::Duration;
 /// The longest that a thread works before it polls again. A turn that arrives meanwhile waits.
 const TIME_SLICE: Duration = Duration::from_millis(6);
 
+/// A poll is long if it has kept the thread from its tasks for this long. No sleep is.
+const LONG_POLL: Duration = Duration::from_millis(60);
+
 /// The longest that players' work may put off a poll. A thread that was frozen in one is owed no more.
 const OWED_MAX: Duration = Duration::from_millis(500);
+
+/// Once the turns are written, clients that are connecting get this fraction of the time that is still owed.
+const OWED_TO_CALLERS_ONE_IN: u32 = 4;
 
 /// The overdue classes take turns in the second half of one slice in this many. On a full thread
 /// turns are always overdue, so this eighth of it is all that late joiners can take from them.
@@ -177,10 +183,10 @@ pub struct Scheduler {
     is_latest_a_handshake: bool,
     /// Where the slice goes on after the driver has polled, if it was interrupted, and otherwise zero.
     resumes_at: Duration,
-    /// When the driver was sent to poll, if it left work undone and has not come back yet.
+    /// When the driver was sent to poll, if it has not come back yet.
     left_at: Option<Time>,
-    /// Until when one slice follows another with no poll, while players have work queued.
-    owed_until: Time,
+    /// After a long poll, the last class for whose sake the next is put off, and until when.
+    owed: Option<(Class, Time)>,
     /// The number of the current slice.
     slice: u64,
     /// When each class was last served.
@@ -220,8 +226,8 @@ impl Scheduler {
 
     /// Returns the work to do now. `None` ends the time slice, and the next call begins another.
     pub fn pop(&mut self, now: Time) -> Option<(Class, Work)> {
-        if let Some(left_at) = self.left_at.take() {
-            self.owed_until = now + (now - left_at).min(OWED_MAX);
+        if let Some(poll) = self.left_at.take().map(|at| now - at).filter(|&it| it >= LONG_POLL) {
+            self.owed = Some((Class::Turn, now + poll.min(OWED_MAX)));
         }
         let (began, class, work) = loop {
             let began = *self.slice_began.get_or_insert(now - self.resumes_at);
@@ -230,10 +236,10 @@ impl Scheduler {
                 chosen.and_then(|it| self.queues[it as usize].pop())
             else {
                 self.end_slice(now - began);
-                if now < self.owed_until && self.has_players_work() {
+                if self.is_owed_another_slice(now) {
                     continue;
                 }
-                (self.left_at, self.owed_until) = ((!self.is_empty()).then_some(now), now);
+                (self.left_at, self.owed) = (Some(now), None);
                 return None;
             };
             if self.begin(class, work, deadline) {
@@ -325,8 +331,18 @@ impl Scheduler {
         self.queues.iter().all(|queue| queue.entries.is_empty())
     }
 
-    fn has_players_work(&self) -> bool {
-        self.queues[..=Class::Turn as usize].iter().any(|queue| !queue.entries.is_empty())
+    /// Whether the present tasks follow a long poll.
+    pub fn is_making_up(&self) -> bool {
+        self.owed.is_some()
+    }
+
+    fn is_owed_another_slice(&mut self, now: Time) -> bool {
+        let Some((last, until)) = &mut self.owed else { return false };
+        let has_work = |last| self.queues[..=last as usize].iter().any(|it| !it.entries.is_empty());
+        if *last == Class::Turn && !has_work(Class::Turn) {
+            (*last, *until) = (Class::Resume, now + (*until - now) / OWED_TO_CALLERS_ONE_IN);
+        }
+        now < *until && has_work(*last)
     }
 
     /// The live turns' work that is queued, numbered in the order in which it will be done.

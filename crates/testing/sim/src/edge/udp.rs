@@ -93,7 +93,7 @@ impl EdgeDriver {
         }
         let source = |it: Caller| Source { ip: it.ends.client.ip(), is_verified: it.is_verified };
         while let Some(caller) =
-            self.udp.server.next_caller_if(|it| self.core.has_time_for(now, source(it)))
+            self.udp.server.next_caller_if(|it| self.core.lets_in(now, source(it), it.is_new))
         {
             let (client, source) = (Client::Calling(caller), source(caller));
             let conn = self.accept(self.now, client, source, SocketKind::Shared, world);
@@ -187,6 +187,9 @@ impl EdgeDriver {
 
     /// Sends each client's first packet, and asks for a task to send the rest.
     pub(super) fn send_prompt(&mut self, world: &mut World) {
+        if self.core.holds_packets() {
+            return;
+        }
         let (now, mut packet) = (self.now, Vec::new());
         while let Some(to) = self.udp.server.transmit_prompt(now, &mut packet) {
             self.send(to, std::mem::take(&mut packet), world);

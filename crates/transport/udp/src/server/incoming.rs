@@ -40,11 +40,8 @@ impl Server {
                 let has_cookie = cookie != [0; 16];
                 let is_verified =
                     has_cookie && self.tokens.is_cookie(now, from.client, request, cookie);
-                self.callers.note(
-                    now,
-                    from,
-                    Wanted::Handshake { hint, request: *request, is_verified },
-                );
+                let wanted = Wanted::Handshake { hint, request: *request, is_verified };
+                self.callers.note(now, from, !has_cookie, wanted);
             }
             _ => {}
         }
@@ -76,7 +73,7 @@ impl Server {
         } else {
             // A connection of another shard may well be alive, so it must not be reset.
             if id[0] == self.config.shard || id[0] >= self.config.shards {
-                self.callers.note(now, from, Wanted::UnknownConnection(id));
+                self.callers.note(now, from, false, Wanted::UnknownConnection(id));
             }
             None
         }

@@ -25,6 +25,8 @@ pub struct Caller {
     pub ends: Ends,
     /// Whether it has echoed a cookie. If not, its address may be forged.
     pub is_verified: bool,
+    /// Whether its packet is an `Init` with no cookie, true or false.
+    pub is_new: bool,
 }
 
 pub enum Wanted {
@@ -52,12 +54,13 @@ struct Request {
 pub struct Unauthenticated {
     requests: HashMap<Ends, Request>,
     /// The requests that the driver has not been asked about. Most of a crowd's get no further.
-    arrived: VecDeque<(Ends, Request)>,
+    arrived: VecDeque<(Caller, Request)>,
 }
 
 impl Unauthenticated {
-    pub fn note(&mut self, now: Time, ends: Ends, wanted: Wanted) {
-        self.arrived.push_back((ends, Request { wanted, since: now }));
+    pub fn note(&mut self, now: Time, ends: Ends, is_new: bool, wanted: Wanted) {
+        let caller = Caller { ends, is_verified: wanted.is_verified(), is_new };
+        self.arrived.push_back((caller, Request { wanted, since: now }));
     }
 
     /// Keeps a sender's newest request, and returns whether it had none waiting. A request that may be forged never
@@ -88,11 +91,10 @@ impl Server {
     }
 
     /// The same, but forgets each sender that `is_wanted` refuses, as if the network had lost its packet.
-    pub fn next_caller_if(&mut self, is_wanted: impl Fn(Caller) -> bool) -> Option<Caller> {
+    pub fn next_caller_if(&mut self, mut is_wanted: impl FnMut(Caller) -> bool) -> Option<Caller> {
         loop {
-            let (ends, request) = self.callers.arrived.pop_front()?;
-            let caller = Caller { ends, is_verified: request.wanted.is_verified() };
-            if is_wanted(caller) && self.callers.keep(ends, request) {
+            let (caller, request) = self.callers.arrived.pop_front()?;
+            if is_wanted(caller) && self.callers.keep(caller.ends, request) {
                 return Some(caller);
             }
         }

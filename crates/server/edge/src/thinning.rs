@@ -1,0 +1,35 @@
+//! Has the kernel drop some callers' first packets, so that a full thread spends no time on reading them, and they take
+//! no players' places in its socket's queue.
+
+use ironfield_server_net::UdpSocket;
+use std::io;
+
+/// Lets one in two to the power of `halvings` through, of the `Init`s that have no cookie. Other packets all pass.
+#[cfg(target_os = "linux")]
+pub fn set(socket: &mut UdpSocket, halvings: u32) -> io::Result<()> {
+    use ironfield_transport_udp::{COOKIE_OFFSET, INIT_KIND};
+    use libc::{BPF_ABS, BPF_B, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_K, BPF_LD, BPF_RET, BPF_W};
+    const UDP_HEADER: u32 = 8;
+    let socket = socket2::SockRef::from(&*socket.source());
+    if halvings == 0 {
+        return socket.detach_filter();
+    }
+    // The last number is how many steps a test skips if it fails.
+    let step = |code: u32, k, jf| socket2::SockFilter::new(code as u16, 0, jf, k);
+    socket.attach_filter(&[
+        step(BPF_LD | BPF_B | BPF_ABS, UDP_HEADER, 0),
+        step(BPF_JMP | BPF_JEQ | BPF_K, INIT_KIND.into(), 5),
+        step(BPF_LD | BPF_W | BPF_ABS, UDP_HEADER + COOKIE_OFFSET as u32, 0),
+        step(BPF_JMP | BPF_JEQ | BPF_K, 0, 3),
+        step(BPF_LD | BPF_W | BPF_ABS, (libc::SKF_AD_OFF + libc::SKF_AD_RANDOM) as u32, 0),
+        step(BPF_JMP | BPF_JSET | BPF_K, (1 << halvings) - 1, 1),
+        step(BPF_RET | BPF_K, 0, 0),
+        step(BPF_RET | BPF_K, u32::MAX, 0),
+    ])
+}
+
+/// Other systems have no such filters.
+#[cfg(not(target_os = "linux"))]
+pub fn set(_: &mut UdpSocket, _: u32) -> io::Result<()> {
+    Ok(())
+}
