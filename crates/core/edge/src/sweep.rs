@@ -57,6 +57,10 @@ pub const LEADERLESS_FOR_MAX: Duration = ELECTION_TIMEOUT.saturating_mul(3);
 /// over what may be the same bad path, and to wait for a turn.
 pub const RELAYED_FOR_MAX: Duration = Duration::from_millis(1350);
 
+/// How long an overloaded edge keeps a player that waits for a leader, in place of the limits above. Each exchange with
+/// a host takes such an edge seconds, and the player would need far longer to get into another, if those are full too.
+const OVERLOADED_WAIT_MAX: Duration = Duration::from_secs(20);
+
 /// How long a feed stays open after its last client has left. A player that loses its connection is
 /// usually back at once, and then finds the feed still open.
 const UNWANTED_FEED_KEPT_FOR: Duration = Duration::from_secs(1);
@@ -250,7 +254,12 @@ impl Edge {
         if needs_host && let FeedState::Refused(why) = feed.state {
             return Err(refused(why));
         }
-        if needs_host && let Some(since) = self.leaderless_since(now, client.feed) {
+        let leaderless_since =
+            needs_host.then(|| self.leaderless_since(now, client.feed)).flatten();
+        let is_kept = conn.is_a_player()
+            && self.advice.is_overloaded(now)
+            && leaderless_since.is_none_or(|since| now - since < OVERLOADED_WAIT_MAX);
+        if let Some(since) = leaderless_since.filter(|_| !is_kept) {
             if !self.routing.is_cell_reachable && feed.match_id.cell() == self.settings.cell {
                 return Err((CloseReason::Unreachable, "this edge is cut off from its cell"));
             }
@@ -273,7 +282,7 @@ impl Edge {
             }
         }
         // A host on this machine answers however bad its paths are, and may be the last to learn that it has been deposed.
-        let due = feed.next_turn_due().filter(|_| needs_host);
+        let due = feed.next_turn_due().filter(|_| needs_host && !is_kept);
         if due.is_some_and(|due| now - due.max(client.since) >= RELAYED_FOR_MAX)
             && self.most_paths_slow_since(now).is_some()
         {
@@ -295,7 +304,7 @@ impl Edge {
             None => self.schedule(now, id),
         }
         self.move_off_slow_path(now, id);
-        self.check_progress(now, id)
+        self.check_progress(now, id, is_kept)
     }
 
     /// Returns the match's feed, which is opened if need be and kept until the next sweep, clients or none.
@@ -334,9 +343,9 @@ impl Edge {
     /// Fails if a client has waited too long for something that the edge owes it. A client whose
     /// socket is full, or that has every turn which it may see, is not waiting for the edge.
     ///
-    /// A player that waits only for a full thread to get to it is kept. The other edges are probably full too, and
-    /// without a connection it would soon count as a quitter.
-    fn check_progress(&mut self, now: Time, id: ConnId) -> Result<(), Disconnect> {
+    /// A player that `is_kept` may wait much longer, and without limit for its turn in the queue. Without a connection it
+    /// would soon count as a quitter.
+    fn check_progress(&mut self, now: Time, id: ConnId, is_kept: bool) -> Result<(), Disconnect> {
         let state = self.conns.get(id).map(|conn| &conn.state);
         let is_next = matches!(state, Some(ConnState::Admitted(it)) if self.is_fan_out_coming(it));
         let Some(conn) = self.conns.get_mut(id) else { return Ok(()) };
@@ -348,13 +357,11 @@ impl Edge {
             && client
                 .waiting_since
                 .is_some_and(|it| it < self.feeds[client.feed].snapshot_lookups.still_finding_at);
-        let is_queued = self.advice.is_short_of_time(now)
-            && matches!(client.role, Role::Player(_))
-            && client.is_at_turns()
-            && !feed.waiters.contains(&id);
+        let is_queued = is_kept && client.is_at_turns() && !feed.waiters.contains(&id);
+        let patience = if is_kept { OVERLOADED_WAIT_MAX } else { WAITING_FOR_MAX };
         if has_all || is_next || is_queued || is_on_its_way || conn.blocked_since.is_some() {
             client.waiting_since = None;
-        } else if now - *client.waiting_since.get_or_insert(now) >= WAITING_FOR_MAX {
+        } else if now - *client.waiting_since.get_or_insert(now) >= patience {
             return Err((CloseReason::Overloaded, "this edge has made no progress for the client"));
         }
         Ok(())

@@ -776,6 +776,10 @@ impl Route {
             self.abandoned_hellos = 0;
         }
         self.next_dial = self.race_from.max(now + STAGGER_MAX.min(STAGGER + self.allowance));
+        // An edge that was congested is more likely full than dead, and so are the others.
+        if (self.is_congested || !self.patience.is_zero()) && self.is_outage(now) {
+            self.hold_off(now, OUTAGE);
+        }
     }
 }
 

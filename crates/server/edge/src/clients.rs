@@ -188,7 +188,8 @@ impl Clients {
         let has_unread = udp.is_some_and(|udp| udp.receive(now, live::Intake { now, edge }));
         let source = |it: Caller| Source { ip: it.ends.client.ip(), is_verified: it.is_verified };
         while let Some(udp) = self.udp()
-            && let Some(caller) = udp.server.next_caller_if(|it| edge.lets_in(now, source(it), it.is_new))
+            && let Some(caller) =
+                udp.server.next_caller_if(|it| edge.lets_in(now, source(it), it.is_new))
         {
             let id = self.add(now, now, Slot::Calling(caller), source(caller), edge);
             edge.readable(now, id);

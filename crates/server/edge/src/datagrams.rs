@@ -31,7 +31,6 @@ pub struct Datagrams {
     socket: UdpSocket,
     batch: Batch,
     watched: bool,
-    thinning: u32,
     /// The time spent receiving packets from anybody but a client, which is no cost of live matches.
     time_on_strangers: Duration,
     /// This thread's part of the gauge of connections.
@@ -83,13 +82,8 @@ impl Datagrams {
         self.watched ^= changed.is_ok();
     }
 
-    /// Follows [`Edge::thinning`](ironfield_core_edge::Edge::thinning).
-    pub fn set_thinning(&mut self, halvings: u32) {
-        if std::mem::replace(&mut self.thinning, halvings) != halvings
-            && let Err(error) = crate::thinning::set(&mut self.socket, halvings)
-        {
-            tracing::warn!(%error, "could not change the UDP socket's filter for callers");
-        }
+    pub fn socket(&mut self) -> &mut UdpSocket {
+        &mut self.socket
     }
 
     /// Publishes the number of UDP connections. The SDK falls back to TLS silently, so this metric

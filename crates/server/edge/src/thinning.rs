@@ -1,16 +1,30 @@
 //! Has the kernel drop some callers' first packets, so that a full thread spends no time on reading them, and they take
 //! no players' places in its socket's queue.
 
+use crate::listeners::Listener;
 use ironfield_server_net::UdpSocket;
+use socket2::SockRef;
 use std::io;
+
+/// How many connections may wait at a listener meanwhile. A client that UDP does not answer tries TLS too, and a
+/// long backlog would hold only those that have given up since.
+const SHORT_BACKLOG: i32 = 8;
+
+/// Follows [`Edge::thinning`](ironfield_core_edge::Edge::thinning).
+pub fn set(socket: &mut UdpSocket, listeners: &[Listener], halvings: u32) -> io::Result<()> {
+    // The kernel takes the largest number for its own limit.
+    let backlog = if halvings > 0 { SHORT_BACKLOG } else { i32::MAX };
+    listeners.iter().try_for_each(|it| SockRef::from(&it.socket).listen(backlog))?;
+    filter(socket, halvings)
+}
 
 /// Lets one in two to the power of `halvings` through, of the `Init`s that have no cookie. Other packets all pass.
 #[cfg(target_os = "linux")]
-pub fn set(socket: &mut UdpSocket, halvings: u32) -> io::Result<()> {
+fn filter(socket: &mut UdpSocket, halvings: u32) -> io::Result<()> {
     use ironfield_transport_udp::{COOKIE_OFFSET, INIT_KIND};
     use libc::{BPF_ABS, BPF_B, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_K, BPF_LD, BPF_RET, BPF_W};
     const UDP_HEADER: u32 = 8;
-    let socket = socket2::SockRef::from(&*socket.source());
+    let socket = SockRef::from(&*socket.source());
     if halvings == 0 {
         return socket.detach_filter();
     }
@@ -30,6 +44,6 @@ pub fn set(socket: &mut UdpSocket, halvings: u32) -> io::Result<()> {
 
 /// Other systems have no such filters.
 #[cfg(not(target_os = "linux"))]
-pub fn set(_: &mut UdpSocket, _: u32) -> io::Result<()> {
+fn filter(_: &mut UdpSocket, _: u32) -> io::Result<()> {
     Ok(())
 }

@@ -14,7 +14,7 @@ use crate::listeners::Listener;
 use crate::pass_shares::NodeShares;
 use crate::sheddable::SheddableTime;
 use crate::upstream_ids::UpstreamIds;
-use crate::{Config, Tuning};
+use crate::{Config, Tuning, thinning};
 use ironfield_core_edge::{Edge, Job, SWEEP, Stats, Task, UpstreamEffect};
 use ironfield_protocol::Time;
 use ironfield_server_net::{
@@ -83,6 +83,8 @@ pub struct Worker {
     /// When the thread last had nothing left to do.
     caught_up_at: Time,
     is_caught_up: bool,
+    /// What the sockets have been told of [`Edge::thinning`].
+    thinning: u32,
     maintenance_due: Time,
     other_edges_due: Time,
     keys_version: u64,
@@ -132,6 +134,7 @@ impl Worker {
             upstream_events: Events::with_capacity(EVENTS_MAX),
             events: Events::with_capacity(EVENTS_MAX),
             is_caught_up: true,
+            thinning: 0,
             out: Vec::new(),
             egress: Egress::default(),
             caught_up_at: clock::now(),
@@ -356,6 +359,16 @@ impl Worker {
         self.upstreams.flush(now);
     }
 
+    fn follow_thinning(&mut self) {
+        let halvings = self.edge.thinning();
+        if std::mem::replace(&mut self.thinning, halvings) != halvings
+            && let Some(udp) = self.clients.udp()
+            && let Err(error) = thinning::set(udp.socket(), &self.listeners, halvings)
+        {
+            tracing::warn!(%error, "could not change how many callers the kernel drops");
+        }
+    }
+
     /// Picks up new keys and the handle's commands, and publishes metrics. This is done once
     /// in each [`SWEEP`], and a thread without clients wakes only for it.
     fn maintain(&mut self, now: Time) -> ControlFlow<()> {
@@ -369,6 +382,7 @@ impl Worker {
         }
         let processor_us = clock::thread_processor_time().as_micros() as u64;
         let mut stats = Stats { processor_us, ..self.edge.stats() };
+        self.follow_thinning();
         let is_behind = now - self.caught_up_at >= BEHIND_AFTER;
         if is_behind {
             self.edge.note_short_of_time(now);
@@ -378,7 +392,6 @@ impl Worker {
                 udp.server.note_short_of_time(now);
             }
             udp.server.set_expects_a_crowd(self.edge.expects_a_crowd(now));
-            udp.set_thinning(self.edge.thinning());
             udp.publish(&mut stats);
         }
         stats.sheddable_us = self.sheddable.read(stats.sheddable_us, processor_us);

@@ -12,9 +12,10 @@ use ironfield_protocol::{Time, frame};
 use std::time::Duration;
 use subtle::ConstantTimeEq;
 
-/// How often an unanswered `Init` is repeated. It is under 100 bytes, so there is no need to back
-/// off.
+/// How often an unanswered `Init` is repeated at first, when it has probably been lost.
 const INIT_EVERY: Duration = Duration::from_millis(200);
+/// Later the server is more likely full, so the client waits for half as long again as it has so far, up to this.
+const INIT_EVERY_MAX: Duration = Duration::from_secs(1);
 const HANDSHAKE_MAX: Duration = Duration::from_secs(5);
 
 /// The client's end of one connection.
@@ -214,10 +215,10 @@ impl Client {
                 self.state = State::Failed(Closed::TimedOut);
                 false
             }
-            State::Handshaking(Handshaking { hint, cookie, request, init_at, .. })
+            State::Handshaking(Handshaking { hint, cookie, request, since, init_at, .. })
                 if now >= *init_at =>
             {
-                *init_at = now + INIT_EVERY;
+                *init_at = now + ((now - *since) / 2).clamp(INIT_EVERY, INIT_EVERY_MAX);
                 Packet::Init { hint: *hint, cookie: *cookie, request }.put(out);
                 true
             }

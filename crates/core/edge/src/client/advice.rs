@@ -12,6 +12,9 @@ use std::time::Duration;
 /// How long the edge counts as congested after it was last short of time.
 const CONGESTED_FOR: Duration = Duration::from_secs(2);
 
+/// An edge that has been short of time for this long is overloaded. No failover's burst lasts as long.
+const OVERLOADED_AFTER: Duration = Duration::from_secs(3);
+
 /// How long a node that a host suspects counts as down. By then gossip has shown whether it is.
 const SUSPECTED_FOR: Duration = Duration::from_secs(15);
 
@@ -24,6 +27,7 @@ pub struct Advice {
     down: BTreeSet<NodeId>,
     /// How often those have changed. A new connection has heard of no change.
     changes: u32,
+    congested_since: Time,
     congested_until: Time,
     suspected_at: BTreeMap<NodeId, Time>,
 }
@@ -35,6 +39,11 @@ impl Advice {
 
     pub fn is_short_of_time(&self, now: Time) -> bool {
         now < self.congested_until
+    }
+
+    pub fn is_overloaded(&self, now: Time) -> bool {
+        self.is_short_of_time(now)
+            && self.congested_until - self.congested_since >= OVERLOADED_AFTER + CONGESTED_FOR
     }
 
     pub fn changes(&self) -> u32 {
@@ -53,6 +62,9 @@ impl Advice {
 impl Edge {
     /// Tells the edge that its thread has not caught up with its work for a good while.
     pub fn note_short_of_time(&mut self, now: Time) {
+        if !self.advice.is_short_of_time(now) {
+            self.advice.congested_since = now;
+        }
         self.advice.congested_until = now + CONGESTED_FOR;
     }
 

@@ -381,8 +381,14 @@ impl Edge {
                 self.leave_feed(id);
             }
         }
-        // A standby that would be of no use is closed, so that its player finds a better one.
-        self.check_can_serve(now, match_id)?;
+        // A standby that would be of no use is closed, so that its player finds a better one. To a full thread every
+        // host seems silent now and then, and the player would only call again.
+        if self.draining
+            || match_id.cell() != self.settings.cell
+            || !self.advice.is_short_of_time(now)
+        {
+            self.check_can_serve(now, match_id)?;
+        }
         if is_returning {
             // A leader that has just died is slow too, and the player may then need this standby.
             self.check_keeps_up(now, match_id, FAILOVER_MAX)?;

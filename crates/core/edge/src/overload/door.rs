@@ -70,6 +70,7 @@ impl Edge {
             _ => door.thinning,
         };
         let (reads_before, last_reads) = (self.gate.reads, self.gate.reads - door.reads_before);
-        self.door = Door { period_ends: now + PERIOD, reads_before, last_reads, ignored: 0, thinning };
+        self.door =
+            Door { period_ends: now + PERIOD, reads_before, last_reads, ignored: 0, thinning };
     }
 }
