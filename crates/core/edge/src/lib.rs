@@ -89,6 +89,8 @@ pub struct Edge {
     rehoming: Vec<(ConnId, u64, NodeId)>,
     /// How many of the turns written to players were old ones, which are no lasting load.
     turns_caught_up: u64,
+    /// How many of the turns received were for feeds that had only spectators.
+    turns_for_spectators: u64,
     advice: advice::Advice,
     lines: client::lines::Lines,
     draining: bool,
@@ -130,6 +132,7 @@ impl Edge {
             alternatives: alternatives::Alternatives::default(),
             rehoming: Vec::new(),
             turns_caught_up: 0,
+            turns_for_spectators: 0,
             advice: advice::Advice::default(),
             lines: Default::default(),
             draining: false,

@@ -167,11 +167,33 @@ impl Edge {
                 (_, Work::Close(conn)) => self.end_lingering(now, conn),
             };
             if task.is_some() {
-                let is_live = matches!(class, Class::Input | Class::Turn);
+                let is_live = matches!(class, Class::Input | Class::Turn)
+                    && match work {
+                        Work::Read(conn) | Work::Write(conn) => self.is_for_a_player(conn),
+                        _ => true,
+                    };
                 self.sheddable_since = (!is_live).then_some(now);
                 return task;
             }
         }
+    }
+
+    /// Whether a connection is a cost of live matches: a player's, or a player's standby.
+    pub fn is_for_a_player(&self, id: ConnId) -> bool {
+        self.conns.get(id).is_some_and(|conn| match &conn.state {
+            ConnState::Standby(standby) => standby.is_a_players(),
+            _ => conn.is_a_player(),
+        })
+    }
+
+    /// Whether all the time until the next task will be counted in [`Stats::sheddable_us`](crate::Stats::sheddable_us).
+    pub fn is_task_sheddable(&self) -> bool {
+        self.sheddable_since.is_some()
+    }
+
+    /// How many turns hosts have sent so far, and how many of those only spectators wanted.
+    pub fn turns_received(&self) -> (u64, u64) {
+        (self.counts.turns_received, self.turns_for_spectators)
     }
 
     /// Whether the driver should send no datagrams until it is time to poll. After a long poll every client is owed an

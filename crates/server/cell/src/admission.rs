@@ -221,6 +221,7 @@ impl CellMonitor {
                 players: edge.players as u64,
                 spectators: edge.spectators as u64,
                 edge: on_edges.saturating_sub(Duration::from_micros(edge.sheddable_us)),
+                sheddable: Duration::from_micros(edge.sheddable_us),
                 host,
                 other: processor_time().saturating_sub(on_edges + host),
                 waiting: edges_waiting(),

@@ -8,6 +8,7 @@ use ironfield_core_edge::ConnId;
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
 use ironfield_protocol::{Time, line};
 use ironfield_server_webtransport::{Browser, Port};
+use ironfield_transport_udp::Packets;
 use std::io::{self, ErrorKind};
 
 /// The most unsent bytes that a client may have before it is closed. The edge stops writing to a
@@ -33,11 +34,19 @@ pub struct Scratch {
     filtered: Vec<u8>,
     pub udp: Option<Datagrams>,
     pub webtransport: Option<Port>,
+    /// The writes to clients that may have been copied over WebTransport.
+    pub copied: Packets,
 }
 
 impl Scratch {
     pub fn new(udp: Option<Datagrams>, webtransport: Option<Port>) -> Scratch {
-        Scratch { raw: vec![0; READ_BYTES].into(), filtered: Vec::new(), udp, webtransport }
+        Scratch {
+            raw: vec![0; READ_BYTES].into(),
+            filtered: Vec::new(),
+            udp,
+            webtransport,
+            copied: Packets::default(),
+        }
     }
 }
 
@@ -52,6 +61,7 @@ pub struct ClientStream {
     failure: Option<io::Error>,
     /// Whether a write has failed. Nothing more is sent, but what the client has said can be read.
     is_broken: bool,
+    is_live: bool,
 }
 
 impl ClientStream {
@@ -64,7 +74,14 @@ impl ClientStream {
             unsent: Vec::new(),
             failure: None,
             is_broken: false,
+            is_live: false,
         }
+    }
+
+    /// Says whether its traffic is a cost of live matches.
+    pub fn set_live(&mut self, is_live: bool, scratch: &mut Scratch) {
+        self.is_live = is_live;
+        self.transport.set_live(is_live, &mut scratch.udp);
     }
 
     /// Reads the client's next bytes. `None` means that there are none yet, and an error means that
@@ -123,6 +140,8 @@ impl ClientStream {
                 if let (Some(browser), Some(port)) = (&mut self.browser, &mut scratch.webtransport)
                 {
                     browser.copy(now, bytes, port);
+                    scratch.copied.all += 1;
+                    scratch.copied.live += u64::from(self.is_live);
                     // A client with no ticket is written nothing but its last message.
                     if !last && let Some(offer) = browser.offer(now, id.0, port) {
                         websocket.wrap_text(&offer, &mut scratch.filtered);

@@ -16,7 +16,7 @@ use ironfield_core_edge::{ConnId, Edge, Job, Source, Upcoming};
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::Time;
 use ironfield_server_webtransport::Port;
-use ironfield_transport_udp::{Caller, Event as DatagramEvent};
+use ironfield_transport_udp::{Caller, Event as DatagramEvent, Packets};
 use mio::event::Event;
 use mio::{Registry, Token};
 use slab::Slab;
@@ -100,6 +100,15 @@ impl Clients {
 
     pub fn webtransport(&mut self) -> Option<&mut Port> {
         self.scratch.webtransport.as_mut()
+    }
+
+    /// The packets that have come over UDP so far.
+    pub fn received(&self) -> Packets {
+        self.scratch.udp.as_ref().map(|udp| udp.server.received()).unwrap_or_default()
+    }
+
+    pub fn copied(&self) -> Packets {
+        self.scratch.copied
     }
 
     /// Accepts one batch of the connections that wait at a listener, and asks for another task
@@ -292,6 +301,7 @@ impl Clients {
                 Ok(Some(Received { raw_len, bytes })) => {
                     edge.receive(now, id, raw_len, bytes);
                     len_so_far += raw_len.max(bytes.len());
+                    client.stream.set_live(edge.is_for_a_player(id), &mut self.scratch);
                     if edge.expects_upload(id) {
                         client.stream.transport.widen(&mut self.scratch.udp);
                     }

@@ -5,13 +5,12 @@ use crate::Config;
 use ironfield_core_edge::{ConnId, Stats};
 use ironfield_prefetch::Depth;
 use ironfield_protocol::Time;
-use ironfield_server_net::{Steering, UDP_BATCH, UdpSocket, clock};
+use ironfield_server_net::{Steering, UDP_BATCH, UdpSocket};
 use ironfield_transport_udp::{
     Batch, Ends, Handle, ROUTED_KIND, SHARD_OFFSET, Server, ServerConfig,
 };
 use mio::{Interest, Registry, Token};
 use std::io;
-use std::time::Duration;
 
 /// How many batches of packets are read between two time slices. The limit leaves time for turns
 /// during a flood.
@@ -31,8 +30,6 @@ pub struct Datagrams {
     socket: UdpSocket,
     batch: Batch,
     watched: bool,
-    /// The time spent receiving packets from anybody but a client, which is no cost of live matches.
-    time_on_strangers: Duration,
     /// This thread's part of the gauge of connections.
     published: usize,
 }
@@ -56,8 +53,7 @@ pub fn bind(config: &mut Config, connections_max: usize) -> io::Result<Vec<Datag
         socket.set_sender(config.tuning.udp_sender)?;
         let secrets = config.keys.datagram_secrets();
         let server = Server::new(ServerConfig { secrets, node, shard, shards, connections_max })?;
-        let (batch, watched, thinning, time_on_strangers, published) = Default::default();
-        Ok(Datagrams { server, socket, batch, watched, thinning, time_on_strangers, published })
+        Ok(Datagrams { server, socket, batch: Batch::default(), watched: false, published: 0 })
     };
     sockets.into_iter().zip(0..).map(serve).collect()
 }
@@ -92,7 +88,6 @@ impl Datagrams {
     /// It also adds the pacer's figures to `stats`.
     pub fn publish(&mut self, stats: &mut Stats) {
         let pacing = self.server.pacing();
-        stats.sheddable_us += self.time_on_strangers.as_micros() as u64;
         stats.packet_rate = pacing.sent as usize;
         stats.packet_limit = pacing.limit.unwrap_or_default() as usize;
         stats.limited_packet_demand = pacing.limit.map_or(0, |_| pacing.demand as usize);
@@ -110,26 +105,16 @@ impl Datagrams {
     /// unread.
     pub fn receive(&mut self, now: Time, mut sink: impl Sink) -> bool {
         let Datagrams { socket, server, .. } = self;
-        let (began, before, mut packets) = (clock::now(), server.packets_of_clients(), 0);
         let sink = &mut ByOwner(&mut sink);
-        let mut drain = |receive_batch: &mut dyn FnMut() -> usize| {
-            (0..BATCHES_PER_SLICE).all(|_| {
-                let len = receive_batch();
-                packets += len as u32;
-                len == UDP_BATCH
-            })
+        let drain = |receive_batch: &mut dyn FnMut() -> usize| {
+            (0..BATCHES_PER_SLICE).all(|_| receive_batch() == UDP_BATCH)
         };
-        let has_unread = if socket.has_xdp() {
+        if socket.has_xdp() {
             drain(&mut || deliver(now, socket.receive_diverted(), server, sink))
                 | drain(&mut || receive_and_divert(now, socket, server, sink))
         } else {
             drain(&mut || deliver(now, socket.receive(), server, sink))
-        };
-        let of_strangers = packets - (server.packets_of_clients() - before) as u32;
-        if of_strangers > 0 {
-            self.time_on_strangers += (clock::now() - began) * of_strangers / packets;
         }
-        has_unread
     }
 
     /// Writes to each of these connections, and calls `short` with whatever one has no room for. The last packets wait
@@ -142,6 +127,11 @@ impl Datagrams {
     ) {
         let Datagrams { server, socket, batch, .. } = self;
         server.send_each(now, writes, batch, |batch| flush_if_full(socket, batch), short);
+    }
+
+    /// How many packets wait for [`send_prompt`](Self::send_prompt).
+    pub fn unsent(&self) -> u64 {
+        self.batch.packets.len() as u64
     }
 
     /// Sends one packet for each client that has any to be sent.

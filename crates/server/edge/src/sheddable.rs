@@ -3,12 +3,25 @@
 //! Admission takes the one from the thread's processor time. A thread that shares its core spends more
 //! wall time than that, so its spectators would otherwise hide what its players cost.
 
+use ironfield_transport_udp::Packets;
 use std::time::Duration;
+
+/// The part of `time` that was not for live matches, if it went to the packets between these two counts.
+pub fn share(time: Duration, before: Packets, after: Packets) -> Duration {
+    match (after.all - before.all, after.live - before.live) {
+        (all, live) if live < all => time.mul_f64((all - live) as f64 / all as f64),
+        _ => Duration::ZERO,
+    }
+}
 
 #[derive(Default)]
 pub struct SheddableTime {
     /// The wall time of the time slices since the last reading.
     busy: Duration,
+    /// The wall time that the driver has ever spent on such work, outside the tasks that the edge counts.
+    pub outside_tasks: Duration,
+    /// The QUIC thread's processor time and the copies, as last read, and how much of that time could be shed.
+    quic: (Duration, Packets, Duration),
     last_wall_us: u64,
     last_processor_us: u64,
     total_us: u64,
@@ -19,9 +32,22 @@ impl SheddableTime {
         self.busy += took;
     }
 
-    /// Takes the totals of wall time on such work and of the thread's processor time. Returns the
+    /// Takes the totals of a QUIC thread's processor time and of the copies that it was given. Returns the total of its
+    /// time on such work.
+    pub fn read_quic(&mut self, processor_us: u64, copied: Packets) -> u64 {
+        let (time, (time_before, before, shed)) = (Duration::from_micros(processor_us), self.quic);
+        if time > time_before {
+            // Time with no copies from this thread went to other threads' clients, who are like its own.
+            let before = if copied == before { Packets::default() } else { before };
+            self.quic = (time, copied, shed + share(time - time_before, before, copied));
+        }
+        self.quic.2.as_micros() as u64
+    }
+
+    /// Takes the totals of wall time on such tasks and of the thread's processor time. Returns the
     /// total of processor time on such work.
     pub fn read(&mut self, wall_us: u64, processor_us: u64) -> u64 {
+        let wall_us = wall_us + self.outside_tasks.as_micros() as u64;
         let wall = wall_us - std::mem::replace(&mut self.last_wall_us, wall_us);
         let ran = processor_us - std::mem::replace(&mut self.last_processor_us, processor_us);
         let busy = (std::mem::take(&mut self.busy).as_micros() as u64).max(wall).max(1);

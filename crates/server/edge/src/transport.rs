@@ -88,6 +88,13 @@ impl Transport {
         }
     }
 
+    /// Says whether its packets are a cost of live matches.
+    pub fn set_live(&mut self, is_live: bool, udp: &mut Option<Datagrams>) {
+        if let Transport::Datagram(handle) = self {
+            server(udp).set_live(*handle, is_live);
+        }
+    }
+
     /// Makes room for an upload. TCP does that unasked.
     pub fn widen(&mut self, udp: &mut Option<Datagrams>) {
         if let Transport::Datagram(handle) = self {

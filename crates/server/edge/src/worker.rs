@@ -12,7 +12,7 @@ use crate::egress::Egress;
 use crate::handle::{Command, Shared};
 use crate::listeners::Listener;
 use crate::pass_shares::NodeShares;
-use crate::sheddable::SheddableTime;
+use crate::sheddable::{self, SheddableTime};
 use crate::upstream_ids::UpstreamIds;
 use crate::{Config, Tuning, thinning};
 use ironfield_core_edge::{Edge, Job, SWEEP, Stats, Task, UpstreamEffect};
@@ -20,6 +20,7 @@ use ironfield_protocol::Time;
 use ironfield_server_net::{
     PeerConfig, PeerConnections, PeerEvent, Purpose, Timer, UDP_BATCH, clock, wait_for_events,
 };
+use ironfield_transport_udp::Packets;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use std::io;
@@ -170,9 +171,13 @@ impl Worker {
         if began >= self.maintenance_due {
             self.maintain(began)?;
         }
-        let turns_before = self.edge.stats().turns_received;
+        let turns_before = self.edge.turns_received().0;
+        let packets_before = self.clients.received();
         let has_unread = self.report_clients(began);
-        let read_at = self.report_hosts(began);
+        let heard_at = clock::now();
+        self.sheddable.outside_tasks +=
+            sheddable::share(heard_at - began, packets_before, self.clients.received());
+        let read_at = self.report_hosts(began, heard_at);
         self.perform_tasks(read_at);
         let took = clock::now() - began;
         self.shared.note_slice(took);
@@ -192,7 +197,7 @@ impl Worker {
         } else if let Some(host) = &self.config.own_host {
             let last_read = Some(host.next_close() - READ_BEFORE_CLOSE).filter(|&it| it > began);
             Wait::ForHosts(last_read.unwrap_or(Time::NEVER).min(began + upstream_batch.max(tick)))
-        } else if self.edge.stats().turns_received > turns_before {
+        } else if self.edge.turns_received().0 > turns_before {
             // More turns are probably coming, and are taken together.
             Wait::Until(began + tick)
         } else {
@@ -251,15 +256,19 @@ impl Worker {
         has_unread
     }
 
-    /// Tells the edge what has arrived from hosts, in the pass that `began` then. Returns when they were read.
-    fn report_hosts(&mut self, began: Time) -> Time {
+    /// Tells the edge what has arrived from hosts, in the pass that `began` then and had heard its clients at
+    /// `heard_at`. Returns when the hosts were read.
+    fn report_hosts(&mut self, began: Time, heard_at: Time) -> Time {
         // The pings that follow bear this time. If it were long past, their answers would seem overdue at once.
-        let now = Some(clock::now()).filter(|&it| it - began >= STALE_AFTER).unwrap_or(began);
+        let now = if heard_at - began >= STALE_AFTER { heard_at } else { began };
         if now != began {
             self.poll_upstreams(Some(Duration::ZERO));
         }
+        let turns_before = turns_received(&self.edge);
         self.read_upstreams(now);
         self.edge.tick(now);
+        self.sheddable.outside_tasks +=
+            sheddable::share(clock::now() - heard_at, turns_before, turns_received(&self.edge));
         self.edge.request(Job::FlushUpstreams, now);
         if let Some(called_at) = self.listeners.iter().filter_map(|it| it.called_at).min() {
             self.edge.request(Job::Accept, called_at);
@@ -315,7 +324,15 @@ impl Worker {
             port.flush();
         }
         let Some(udp) = self.clients.udp().filter(|_| !self.edge.holds_packets()) else { return };
+        let (began, mut before) = (clock::now(), udp.server.sent());
+        // Those that wait in the batch are players' turns, which have been counted.
+        (before.all, before.live) =
+            (before.all - udp.unsent(), before.live.saturating_sub(udp.unsent()));
         udp.send_prompt(now);
+        if !self.edge.is_task_sheddable() {
+            self.sheddable.outside_tasks +=
+                sheddable::share(clock::now() - began, before, udp.server.sent());
+        }
         if udp.server.has_bulk() {
             self.edge.request(Job::Transmit, now);
         }
@@ -397,7 +414,9 @@ impl Worker {
         stats.sheddable_us = self.sheddable.read(stats.sheddable_us, processor_us);
         if let Some(port) = self.clients.webtransport() {
             port.set_short(is_behind || stats.congested_threads > 0);
-            stats.processor_us += port.processor_us();
+            let quic_us = port.processor_us();
+            stats.processor_us += quic_us;
+            stats.sheddable_us += self.sheddable.read_quic(quic_us, self.clients.copied());
         }
         self.edge.set_short_of_packets(stats.congested_threads > 0);
         let wire_bytes = self.clients.read_lines(self.config.membership.me(), &mut self.edge);
@@ -418,4 +437,9 @@ impl Worker {
         }
         ControlFlow::Continue(())
     }
+}
+
+fn turns_received(edge: &Edge) -> Packets {
+    let (all, for_spectators) = edge.turns_received();
+    Packets { all, live: all - for_spectators }
 }

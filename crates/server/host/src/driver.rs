@@ -86,8 +86,9 @@ pub struct Driver {
     callers: FxHashMap<CallId, Caller>,
     calls_made: u64,
     listings: Listings,
-    /// The processor time that surveys have taken.
-    time_on_surveys: Duration,
+    /// The processor time that surveys and other calls have taken. One key can ask for any amount of that, so it is no
+    /// cost of live matches.
+    time_on_calls: Duration,
 
     publish_due: Time,
     count_groups_due: Time,
@@ -125,7 +126,7 @@ impl Driver {
             callers: FxHashMap::default(),
             calls_made: 0,
             listings: Listings::default(),
-            time_on_surveys: Duration::ZERO,
+            time_on_calls: Duration::ZERO,
             publish_due: Time::ZERO,
             count_groups_due: Time::ZERO,
             census: None,
@@ -169,7 +170,7 @@ impl Driver {
             if now >= self.publish_due {
                 self.publish_due = now + PUBLISH_EVERY;
                 self.membership.versions().advance_to(self.core.format());
-                self.helpers.board.publish(self.core.stats(), self.time_on_surveys);
+                self.helpers.board.publish(self.core.stats(), self.time_on_calls);
                 self.helpers.board.publish_given_up(self.core.given_up());
                 self.helpers.board.publish_recorded_hosts(self.core.recorded_hosts());
                 if let Some(are_stalled) = self.helpers.jobs.scan_reads.is_stalled() {
@@ -307,7 +308,9 @@ impl Driver {
                 Message::StoreMark(mark) => Input::StoreMark(mark),
                 Message::Call(call, caller) => {
                     if let Some((call, caller)) = self.listings.set_aside(call, caller) {
+                        let began = clock::thread_processor_time();
                         self.take_call(now, call, caller);
+                        self.time_on_calls += clock::thread_processor_time() - began;
                     }
                     continue;
                 }
@@ -358,7 +361,7 @@ impl Driver {
             }
             self.listings.go_on_later(steps, caller);
         }
-        self.time_on_surveys += clock::thread_processor_time() - began;
+        self.time_on_calls += clock::thread_processor_time() - began;
     }
 
     fn take_call(&mut self, now: Time, call: Call, caller: Caller) {

@@ -30,7 +30,7 @@ mod x25519;
 pub use cipher::public_key;
 pub use client::Client;
 pub use server::{
-    Batch, Caller, Ends, Event, Handle, Outgoing, Pacing, Server, ServerConfig, Sink,
+    Batch, Caller, Ends, Event, Handle, Outgoing, Pacing, Packets, Server, ServerConfig, Sink,
 };
 pub use wire::{COOKIE_OFFSET, INIT_KIND, PACKET_MAX, ROUTED_KIND, SHARD_OFFSET};
 

@@ -27,6 +27,8 @@ const OTHER_THREADS_PERCENT_MAX: u64 = 50;
 pub struct Reading {
     pub at: Time,
     pub edge: Duration,
+    /// The rest of the edge threads' time, which they could shed.
+    pub sheddable: Duration,
     pub host: Duration,
     pub other: Duration,
     /// The time that the edge threads have waited for a core.
@@ -89,7 +91,13 @@ impl EffortMeter {
             self.link.note(now, link, players + spectators);
             let other = millicores(reading.other, last.other)
                 .min((edge + host) * OTHER_THREADS_PERCENT_MAX / 100);
-            let waiting = millicores(reading.waiting, last.waiting);
+            // A thread waits for a core, and fills its link, for its other work too.
+            let part = |whole: u64, live: u64, rest| {
+                (whole * live).checked_div(live + rest).unwrap_or(whole)
+            };
+            let sheddable = millicores(reading.sheddable, last.sheddable);
+            let waiting = part(millicores(reading.waiting, last.waiting), edge, sheddable);
+            let link = part(link, players, spectators).max(link.min(1));
             self.samples.push_back(Effort { edge, host, link, players, other, waiting });
             self.last = Some(reading);
         }

@@ -301,6 +301,8 @@ impl Edge {
         }
         feed.push(now, turn, &self.conns);
         self.counts.turns_received += 1;
+        let is_only_watched = !feed.views.is_empty() && feed.players().next().is_none();
+        self.turns_for_spectators += u64::from(is_only_watched);
         self.pass_on_newest_turn(now, key);
         Ok(())
     }

@@ -10,10 +10,19 @@ use crate::cipher::Direction;
 use crate::loss::Losses;
 use crate::wire::{Body, ConnectionId, Form, Packet};
 use ironfield_protocol::{Time, frame};
+use std::time::Duration;
 
 /// The most handshake responses, resets and challenges that may wait to be sent. Any more are
 /// dropped, which is no worse than losing them in the network.
 const REPLIES_MAX: usize = 4096;
+
+/// A connection's packets count as live only up to one in this time, which covers an input in each frame, sent twice.
+const LIVE_PACKET_EVERY: Duration = Duration::from_millis(4);
+/// They may be this far ahead of that rate, since a full thread reads many at once.
+const LIVE_BURST: Duration = Duration::from_millis(250);
+
+/// The least time between two challenges to one connection, unless it has answered.
+const CHALLENGE_EVERY: Duration = Duration::from_millis(20);
 
 impl Server {
     /// Handles one datagram. Anything that is not a valid packet is ignored.
@@ -30,6 +39,7 @@ impl Server {
         datagram: &[u8],
         offer: impl FnOnce(u32, &[u8]) -> bool,
     ) {
+        self.received.all += 1;
         match Packet::parse(datagram) {
             Some(Packet::Up { id, number, ciphertext }) => {
                 if let Some((slot, len)) = self.open(now, from, id, number, ciphertext) {
@@ -100,6 +110,9 @@ impl Server {
             in_senders: false,
             wants_room: false,
             released: false,
+            is_live: false,
+            live_until: now,
+            challenge_at: now,
         });
         self.slots.insert(id, slot);
         Some(slot)
@@ -119,13 +132,24 @@ impl Server {
         let connection = &mut self.connections[slot];
         let (owner, has_owner) = (connection.owner, connection.announced && !connection.released);
         let offer = |bytes: &[u8]| has_owner && offer(owner, bytes);
-        let Connection { id, ends, moves, channel, cipher, witnesses, .. } = connection;
+        let Connection {
+            id,
+            ends,
+            moves,
+            channel,
+            cipher,
+            witnesses,
+            is_live,
+            live_until,
+            challenge_at,
+            ..
+        } = connection;
         let unread = channel.readable().len();
         let losses = match Body::parse(&self.plaintext[..len]) {
             Some((Body::Response(response), _)) => {
                 if response == self.tokens.challenge(*id, from.client, *moves) {
                     channel.moved(from.client.ip() == ends.client.ip());
-                    (*ends, *moves) = (from, *moves + 1);
+                    (*ends, *moves, *challenge_at) = (from, *moves + 1, now);
                 }
                 channel.note_arrival(now, number)
             }
@@ -138,8 +162,17 @@ impl Server {
         if !channel.is_with_a_stranger() {
             self.pacer.note_losses(now, witnesses, losses);
             self.packets_of_clients += 1;
+            if *is_live && *live_until <= now + LIVE_BURST {
+                *live_until = now.max(*live_until) + LIVE_PACKET_EVERY;
+                self.received.live += 1;
+            }
         }
-        if from != *ends && number == cipher.newest() && self.replies.len() < REPLIES_MAX {
+        if from != *ends
+            && number == cipher.newest()
+            && now >= *challenge_at
+            && self.replies.len() < REPLIES_MAX
+        {
+            *challenge_at = now + CHALLENGE_EVERY;
             let (mut plain, mut packet) = (Vec::new(), Vec::new());
             frame::put_value(
                 &mut plain,

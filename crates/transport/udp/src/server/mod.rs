@@ -108,12 +108,26 @@ struct Connection {
     wants_room: bool,
     /// The application has closed it, and no longer knows its handle.
     released: bool,
+    is_live: bool,
     channel: Channel,
     cipher: Cipher,
     id: ConnectionId,
     /// How often the address has changed. A challenge includes it, so that none can be replayed.
     moves: u64,
     witnesses: Witnesses,
+    /// When the packets that have counted as live would all have come, at the highest rate that counts.
+    live_until: Time,
+    /// No challenge is sent before this.
+    challenge_at: Time,
+}
+
+/// How many packets there have been, and how many of them were a live match's: see [`Server::set_live`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Packets {
+    /// All of them.
+    pub all: u64,
+    /// Those of live matches.
+    pub live: u64,
 }
 
 /// A connection that has sent one packet and has more to send.
@@ -144,6 +158,8 @@ pub struct Server {
     replies: VecDeque<(Ends, Vec<u8>)>,
     packets_since_reply: u32,
     packets_of_clients: u64,
+    received: Packets,
+    sent: Packets,
     pacer: Pacer,
     plaintext: Box<Scratch>,
 }
@@ -167,6 +183,8 @@ impl Server {
             replies: VecDeque::new(),
             packets_since_reply: 0,
             packets_of_clients: 0,
+            received: Packets::default(),
+            sent: Packets::default(),
             pacer: Pacer::default(),
             plaintext: Box::new([0; PACKET_MAX]),
         })
@@ -180,6 +198,22 @@ impl Server {
     /// How many of the packets that it has received were from clients that it is serving.
     pub fn packets_of_clients(&self) -> u64 {
         self.packets_of_clients
+    }
+
+    /// Says whether a connection's packets are a cost of live matches. At first they are not. Nor are those that its
+    /// client sends beyond what any game needs.
+    pub fn set_live(&mut self, handle: Handle, is_live: bool) {
+        self.connections[handle.0].is_live = is_live;
+    }
+
+    /// The packets that it has been given so far, valid or not.
+    pub fn received(&self) -> Packets {
+        self.received
+    }
+
+    /// The packets that it has made so far.
+    pub fn sent(&self) -> Packets {
+        self.sent
     }
 
     /// How many connections the server holds.
@@ -392,6 +426,7 @@ impl Server {
         }
         let (to, packet) = self.replies.pop_front()?;
         self.packets_since_reply = 0;
+        self.sent.all += 1;
         self.pacer.note_sent();
         out.extend_from_slice(&packet);
         Some(to)
@@ -426,13 +461,15 @@ impl Server {
     /// Builds and seals the connection's next packet at the end of `out`, if it has one.
     #[inline]
     fn seal_next(&mut self, now: Time, slot: usize, out: &mut Vec<u8>) -> Option<Ends> {
-        let Connection { channel, cipher, ends, .. } = &mut self.connections[slot];
+        let Connection { channel, cipher, ends, is_live, .. } = &mut self.connections[slot];
         channel.set_supply(now, self.pacer.supply());
         let draft = channel.draft(now, cipher.next_number())?;
         if !cipher.seal(Direction::Down(draft.form), out, |out| channel.put(&draft, out)) {
             return None;
         }
         self.packets_since_reply = self.packets_since_reply.saturating_add(1);
+        self.sent.all += 1;
+        self.sent.live += u64::from(*is_live);
         self.pacer.note_sent();
         Some(*ends)
     }
