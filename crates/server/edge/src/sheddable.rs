@@ -61,6 +61,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_time_of_packets_and_copies_that_are_not_live_is_counted() {
+        let (mut time, packets) = (SheddableTime::default(), |all, live| Packets { all, live });
+        time.note_slice(Duration::from_micros(1000));
+        time.outside_tasks += share(Duration::from_micros(800), packets(10, 10), packets(50, 20));
+        assert_eq!(time.read(100, 1000), 700);
+        assert_eq!(time.read_quic(400, packets(8, 2)), 300);
+        assert_eq!(time.read_quic(900, packets(18, 12)), 300);
+    }
+
+    #[test]
     fn time_off_the_processor_is_not_counted() {
         let mut time = SheddableTime::default();
         time.note_slice(Duration::from_micros(1000));

@@ -47,3 +47,38 @@ fn filter(socket: &mut UdpSocket, halvings: u32) -> io::Result<()> {
 fn filter(_: &mut UdpSocket, _: u32) -> io::Result<()> {
     Ok(())
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use ironfield_server_net::{Faults, Steering};
+    use ironfield_transport_udp::{COOKIE_OFFSET, INIT_KIND, ROUTED_KIND};
+
+    #[test]
+    fn only_first_packets_with_no_cookie_are_thinned_out_and_only_until_that_ends() {
+        let (any, steering) = (([127, 0, 0, 1], 0).into(), Steering { kind: 9, offset: 1 });
+        let mut socket = UdpSocket::bind(any, 1, steering, &Faults::none()).unwrap().remove(0);
+        let client = std::net::UdpSocket::bind(any).unwrap();
+        client.connect(socket.local_addr().unwrap()).unwrap();
+        let packet = |kind, cookie| {
+            let mut packet = [0; 96];
+            (packet[0], packet[COOKIE_OFFSET]) = (kind, cookie);
+            packet
+        };
+        let packets = [packet(INIT_KIND, 0), packet(INIT_KIND, 1), packet(ROUTED_KIND, 0)];
+        for (halvings, least, most) in [(2, 1, 150), (0, 200, 200)] {
+            set(&mut socket, &[], halvings).unwrap();
+            let (mut counts, began) = ([0; 3], std::time::Instant::now());
+            for round in 1..=200 {
+                packets.iter().for_each(|packet| _ = client.send(packet).unwrap());
+                while counts[1].min(counts[2]) < round || counts[0] + 200 < round + least {
+                    assert!(began.elapsed().as_secs() < 30, "only {counts:?} came");
+                    for (_, got) in socket.receive() {
+                        counts[packets.iter().position(|it| it == got).unwrap()] += 1;
+                    }
+                }
+            }
+            assert!(counts[0] <= most, "{counts:?}");
+        }
+    }
+}

@@ -89,6 +89,8 @@ pub struct Driver {
     /// The processor time that surveys and other calls have taken. One key can ask for any amount of that, so it is no
     /// cost of live matches.
     time_on_calls: Duration,
+    /// An iteration of the loop that ticks before this time was needed only for calls, so all of its time is theirs.
+    only_calls_until: Time,
 
     publish_due: Time,
     count_groups_due: Time,
@@ -127,6 +129,7 @@ impl Driver {
             calls_made: 0,
             listings: Listings::default(),
             time_on_calls: Duration::ZERO,
+            only_calls_until: Time::ZERO,
             publish_due: Time::ZERO,
             count_groups_due: Time::ZERO,
             census: None,
@@ -142,6 +145,8 @@ impl Driver {
     /// read.
     pub fn run(mut self) {
         let mut events = Events::with_capacity(1024);
+        // The thread's processor time, and its time on calls, as it last began to wait.
+        let mut before = (Duration::ZERO, Duration::ZERO);
         loop {
             self.faults.freeze_if_powered_off();
             let now = clock::now();
@@ -196,6 +201,11 @@ impl Driver {
             if let Some(census) = self.census.take_if(|census| census.advance(&self.core)) {
                 self.helpers.board.publish_group_sizes(census.sizes);
             }
+            let used = clock::thread_processor_time();
+            if now < self.only_calls_until {
+                self.time_on_calls = before.1 + (used - before.0);
+            }
+            before = (used, self.time_on_calls);
             self.wait(&mut events);
         }
     }
@@ -211,16 +221,12 @@ impl Driver {
 
     fn wait(&mut self, events: &mut Events) {
         let is_idle = self.helpers.inbox.is_empty() && self.census.is_none();
-        let deadline = match is_idle {
-            true => self
-                .core
-                .next_deadline()
-                .min(self.peer_connections.deadline())
-                .min(self.listings.deadline()),
-            false => Time::ZERO,
-        };
+        let live_deadline = self.core.next_deadline().min(self.peer_connections.deadline());
+        let deadline =
+            if is_idle { live_deadline.min(self.listings.deadline()) } else { Time::ZERO };
         self.core.sleep(clock::now(), deadline);
         wait_for_events(&mut self.poll, events, self.timer.timeout_for(deadline));
+        self.only_calls_until = if self.census.is_none() { live_deadline } else { Time::ZERO };
         for event in events.iter() {
             self.peer_connections.ready(event);
         }
@@ -255,8 +261,9 @@ impl Driver {
     }
 
     fn read_peers(&mut self, now: Time) {
-        let Driver { core, peer_connections, heard_on, membership, .. } = self;
+        let Driver { core, peer_connections, heard_on, membership, only_calls_until, .. } = self;
         peer_connections.poll(now, |event| {
+            *only_calls_until = Time::ZERO;
             let input = match event {
                 PeerEvent::Frame { connection, purpose: Purpose::Edge, body, .. } => {
                     Input::Edge { from: EdgeId(connection.0), frame: body }
@@ -297,6 +304,9 @@ impl Driver {
     fn read_mailbox(&mut self, now: Time) -> ControlFlow<()> {
         for _ in 0..MESSAGES_PER_ITERATION {
             let Ok(message) = self.helpers.inbox.try_recv() else { break };
+            if !matches!(message, Message::Call(..)) {
+                self.only_calls_until = Time::ZERO;
+            }
             let input = match message {
                 Message::Logged(batch) => Input::Logged(batch),
                 Message::Disk(error, begun) => {

@@ -2,7 +2,9 @@
 
 mod script;
 
-use ironfield_sim::{Fault, Scenario, Tally, Target, Transport, repeat_command, run};
+use ironfield_sim::{
+    Fault, Overload, Resource, Scenario, Tally, Target, Transport, repeat_command, run,
+};
 use script::{fault, ms};
 
 const SEEDS: u64 = 24;
@@ -17,6 +19,25 @@ fn a_cell_recovers_within_ten_seconds_of_an_overload() {
     }
     assert!(total.get("turns overdue at an edge") > 0, "no edge was ever full:\n{total}");
     assert!(total.get("datagrams dropped by a full link") > 0, "no link was ever full:\n{total}");
+}
+
+#[test]
+fn every_player_goes_on_getting_turns_through_a_minute_with_half_of_the_time_that_it_needs() {
+    for transport in [Transport::Udp { loss: 0.0 }, Transport::Stream] {
+        let is_fit = |it: &Scenario| {
+            let is_processor = |it: &Overload| it.resource == Resource::Processor;
+            it.transport == transport && it.load.overload.as_ref().is_some_and(is_processor)
+        };
+        let scenario = (0..).map(Scenario::with_overload).find(is_fit).unwrap();
+        let (faults, heal_at) = (Vec::new(), ms(84_000));
+        let mut scenario = Scenario { standbys: true, faults, heal_at, ..scenario };
+        scenario.matches.iter_mut().for_each(|plan| plan.spectators_at.clear());
+        let overload = scenario.load.overload.as_mut().unwrap();
+        (overload.during, overload.peak) = (ms(10_000)..ms(70_000), 2.0);
+        let tally = run(&scenario).unwrap_or_else(|violation| panic!("{violation}"));
+        assert!(tally.get("turns overdue at an edge") > 0, "no edge was ever full:\n{tally}");
+        assert!(tally.get("ms late at most, whatever the faults") < 2000, "{tally}");
+    }
 }
 
 /// One of three gateways dies with about 100 clients, while all have half or less of the time that they need.

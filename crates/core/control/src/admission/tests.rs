@@ -554,3 +554,28 @@ fn a_link_is_not_taken_for_less_than_it_has_carried() {
     assert_eq!(link_after(&[(60, 2000, 18_000, true), calm]), 100, "a crowd had filled it");
     assert_eq!(link_after(&[(60, 200, 0, true), (10, 200, 0, false)]), 0);
 }
+
+#[test]
+fn a_full_link_counts_only_for_its_players_share() {
+    assert_eq!(link_after(&[(8, 2000, 18_000, true)]), 100);
+    assert_eq!(link_after(&[(8, 2000, 0, true)]), 1000);
+}
+
+#[test]
+fn a_wait_for_a_core_counts_only_for_the_live_share_of_the_work() {
+    let mut meter = EffortMeter::default();
+    let efforts = (0..10).map(|s| {
+        let (second, at) = (Duration::from_secs(s), Time::ZERO + Duration::from_secs(s));
+        let (edge, sheddable, waiting) = (second / 10, second * 4 / 10, second / 2);
+        meter.measure(at, || Reading { at, edge, sheddable, waiting, ..Reading::default() })
+    });
+    assert_eq!(efforts.last().map(|it| (it.edge, it.waiting)), Some((100, 100)));
+}
+
+#[test]
+#[should_panic(expected = "a flood is remembered as the link's limit")]
+fn a_link_that_a_flood_had_filled_takes_as_many_players_as_before() {
+    let calm = (600, 5000, 0, false);
+    let link = link_after(&[calm, (120, 5000, 0, true), calm]);
+    assert!(link < 500, "a flood is remembered as the link's limit");
+}

@@ -8,6 +8,7 @@ mod hold;
 mod inputs;
 mod lines;
 mod load;
+mod overload;
 mod parts;
 mod revocation;
 mod rig;

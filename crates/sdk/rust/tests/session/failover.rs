@@ -334,6 +334,21 @@ fn an_edge_that_advises_that_it_is_congested_is_given_longer_until_it_takes_that
 }
 
 #[test]
+fn a_client_whose_edge_was_congested_backs_off_once_its_failover_is_late() {
+    let dials = |is_congested| {
+        let mut rig = Rig::playing(3);
+        rig.say(0, ServerMessage::Advice { is_congested, down: Vec::new() });
+        rig.wait(2000);
+        let in_time = rig.conns.len() - 1;
+        rig.wait(18_000);
+        (in_time, rig.conns.len() - 1 - in_time)
+    };
+    let (usual, congested) = (dials(false), dials(true));
+    assert!(congested.0 >= 3, "{congested:?}");
+    assert!((5..=21).contains(&congested.1) && usual.1 > 21, "{congested:?} {usual:?}");
+}
+
+#[test]
 fn edges_that_are_said_to_be_down_come_last_but_for_the_first_attempt() {
     let mut rig = Rig::playing(3);
     rig.session

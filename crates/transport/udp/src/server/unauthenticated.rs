@@ -55,6 +55,7 @@ pub struct Unauthenticated {
     requests: HashMap<Ends, Request>,
     /// The requests that the driver has not been asked about. Most of a crowd's get no further.
     arrived: VecDeque<(Caller, Request)>,
+    unreported: VecDeque<Caller>,
 }
 
 impl Unauthenticated {
@@ -87,10 +88,14 @@ impl Server {
 
     /// Takes the next sender that has begun to wait for an answer.
     pub fn next_caller(&mut self) -> Option<Caller> {
-        self.next_caller_if(|_| true)
+        while let Some(caller) = self.next_caller_if(|_| true) {
+            self.callers.unreported.push_back(caller);
+        }
+        self.callers.unreported.pop_front()
     }
 
-    /// The same, but forgets each sender that `is_wanted` refuses, as if the network had lost its packet.
+    /// For a driver that chooses, in place of that. It forgets each sender that `is_wanted` refuses, as if the network
+    /// had lost its packet. Take them all before answering any, or a repeated request is answered twice.
     pub fn next_caller_if(&mut self, mut is_wanted: impl FnMut(Caller) -> bool) -> Option<Caller> {
         loop {
             let (caller, request) = self.callers.arrived.pop_front()?;
