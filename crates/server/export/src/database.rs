@@ -19,8 +19,13 @@ const ANSWER_TIME: Duration = Duration::from_secs(60);
 /// A transaction whose export was cut off must not keep its locks from the next.
 const SETTINGS: &str = "SET idle_in_transaction_session_timeout = '60s'";
 
-/// It changes no row if another export has moved the cursor meanwhile.
-const MOVE_CURSOR: &str = "
+/// It changes no row if the cursor is no longer the one that the page was read from. Another export may have moved it,
+/// or the tables may have been emptied.
+const MOVE_CURSOR: &str =
+    "UPDATE ironfield_cursors SET cursor = $3, read_at = now() WHERE cell = $1 AND cursor = $2";
+
+/// The same for the first page of a feed, which alone may add the cell's row.
+const MOVE_FIRST_CURSOR: &str = "
     INSERT INTO ironfield_cursors (cell, cursor) VALUES ($1, $3)
     ON CONFLICT (cell) DO UPDATE SET cursor = $3, read_at = now() WHERE ironfield_cursors.cursor = $2";
 
@@ -72,11 +77,12 @@ impl Database {
         Ok(self.with(cell, read).await?.map_or(String::new(), |row| row.get(0)))
     }
 
-    /// Saves the page between two cursors, unless another export has.
+    /// Saves the page between two cursors, unless the cell's cursor is no longer `from`.
     pub async fn save(&self, cell: CellId, from: &str, to: &str, rows: &Rows) -> Result<()> {
         let save = async |client: &mut Client| {
             let transaction = client.transaction().await?;
-            if transaction.execute(MOVE_CURSOR, &[&i32::from(cell.0), &from, &to]).await? == 0 {
+            let movement = if from.is_empty() { MOVE_FIRST_CURSOR } else { MOVE_CURSOR };
+            if transaction.execute(movement, &[&i32::from(cell.0), &from, &to]).await? == 0 {
                 return Ok(());
             }
             let matches = Json(&rows.matches);

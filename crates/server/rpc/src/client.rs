@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use ironfield_protocol::api::Problem;
-use ironfield_server_net::Trust;
+use ironfield_server_net::{Keys, Trust};
+use reqwest::redirect::Policy;
 use reqwest::{Method, RequestBuilder};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -42,15 +43,22 @@ impl Client {
         Ok(Client { http, url: url.trim_end_matches('/').into(), key: key.into() })
     }
 
+    /// The client with which a new node calls the cell at `url`. Only a node of the same cluster is sent the key.
+    pub fn of_a_node(url: &str, keys: &Keys) -> Result<Client, ClientError> {
+        let http = keys.http_client(&[]).connect_timeout(CONNECT_TIMEOUT).timeout(REQUEST_TIMEOUT);
+        Ok(Client { http: http.build()?, url: url.into(), key: keys.api_key() })
+    }
+
     /// A client of another node, with the same key and trust.
     pub fn at(&self, url: &str) -> Client {
         Client { url: url.trim_end_matches('/').into(), ..self.clone() }
     }
 
-    /// The settings that every HTTP client of ours starts from.
+    /// The settings for a tool, or for etcd. They follow no redirect, which could carry a secret elsewhere.
     pub fn builder(trust: Option<&Trust>) -> reqwest::ClientBuilder {
         install_crypto();
-        let builder = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
+        let builder = reqwest::Client::builder().no_proxy().redirect(Policy::none());
+        let builder = builder.connect_timeout(CONNECT_TIMEOUT);
         match trust {
             Some(trust) => builder.tls_backend_preconfigured((*trust.tls()).clone()),
             None => builder,
@@ -59,7 +67,12 @@ impl Client {
 
     /// Starts a request that carries the key. Send it with [`Client::json`] or [`Client::bytes`].
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}{path}", self.url)).bearer_auth(&self.key)
+        self.request_without_key(method, path).bearer_auth(&self.key)
+    }
+
+    /// Starts a request on behalf of somebody else, who must not get the use of this client's key.
+    pub fn request_without_key(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.url))
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {

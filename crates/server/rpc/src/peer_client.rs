@@ -81,13 +81,9 @@ impl PeerClient {
         {
             return Ok(client.clone());
         }
-        let mut tls = (*keys.api_client_tls()).clone();
-        tls.alpn_protocols = vec![b"h2".into(), NODE_PROTOCOL.into()];
-        let client = reqwest::Client::builder()
-            .tls_backend_preconfigured(tls)
-            .no_proxy()
+        let client = keys
+            .http_client(&[b"h2", NODE_PROTOCOL])
             .dns_resolver(self.resolver.clone())
-            .redirect(reqwest::redirect::Policy::none())
             .http2_prior_knowledge()
             .connect_timeout(connect_timeout)
             .http2_keep_alive_interval(PING_AFTER)

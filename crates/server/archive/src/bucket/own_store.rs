@@ -46,11 +46,7 @@ impl OwnStore {
         if let Some((_, http)) = made.as_ref().filter(|(made_for, _)| *made_for == version) {
             return Ok(http.clone());
         }
-        let http = reqwest::Client::builder()
-            .tls_backend_preconfigured((*self.keys.api_client_tls()).clone())
-            .no_proxy()
-            .connect_timeout(CONNECT_TIMEOUT)
-            .build()?;
+        let http = self.keys.http_client(&[]).connect_timeout(CONNECT_TIMEOUT).build()?;
         Ok(made.insert((version, http)).1.clone())
     }
 }

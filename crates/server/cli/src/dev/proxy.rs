@@ -3,6 +3,7 @@
 //! server has.
 
 use super::{Client, Dev};
+use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, Request, State};
 use axum::http::{HeaderMap, HeaderName, Method, Uri, header};
 use axum::middleware::{Next, from_fn_with_state};
@@ -35,7 +36,7 @@ pub fn router(dev: Arc<Dev>) -> Router {
         .route("/dev/matches/{id}/diverge", post(diverge))
         .route("/v1/{*rest}", any(forward))
         .route_layer(from_fn_with_state(dev.clone(), check_key))
-        .route("/v1/broadcasts/{*rest}", get(forward))
+        .route("/v1/broadcasts/{*rest}", get(forward_without_body))
         .route("/trust.pem", get(async |State(dev): Shared| dev.cluster.access().trust_pem.clone()))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .with_state(dev)
@@ -56,20 +57,26 @@ async fn check_key(State(dev): Shared, request: Request, next: Next) -> Response
     }
 }
 
+/// A broadcast's file needs no key, so no memory is spent on its caller's body.
+async fn forward_without_body(dev: Shared, method: Method, uri: Uri) -> Result<Response, Error> {
+    forward(dev, method, uri, HeaderMap::new(), Bytes::new()).await
+}
+
+/// The host sees only the caller's key, and so decides for itself, whichever route the path leads to there.
 async fn forward(
     State(dev): Shared,
     method: Method,
     uri: Uri,
     headers: HeaderMap,
-    body: axum::body::Bytes,
+    body: Bytes,
 ) -> Result<Response, Error> {
     let path = uri.path_and_query().map_or("/", |path| path.as_str());
-    // The caller's key replaces the operator's, which each client would otherwise send.
     let names = [header::AUTHORIZATION, HeaderName::from_static("idempotency-key")];
     let given = |name: HeaderName| headers.get(&name).cloned().map(|value| (name, value));
     let forwarded: HeaderMap = names.into_iter().filter_map(given).collect();
-    let request = answering_host(&dev).await?.request(method, path).body(body).headers(forwarded);
-    let response = request.send().await.map_err(Error::unavailable)?;
+    let request = answering_host(&dev).await?.request_without_key(method, path);
+    let response =
+        request.body(body).headers(forwarded).send().await.map_err(Error::unavailable)?;
     Ok(axum::http::Response::from(response).map(axum::body::Body::new))
 }
 

@@ -80,7 +80,7 @@ pub async fn settle(node: &mut NodeArgs, host: Option<&mut ReplicaArgs>) -> Resu
 async fn ask_until_answered(node: &NodeArgs, keys: &Keys, is_host: bool) -> Result<Saved> {
     let mut said = String::new();
     for address in node.join.iter().cycle() {
-        let client = Client::new(&node.api_url(address), &keys.api_key(), Some(&keys.trust()))?;
+        let client = Client::of_a_node(&node.api_url(address), keys)?;
         let why = match ask(&client, is_host).await {
             Ok(Some(mut saved)) => {
                 saved.joined.id = node.given_id.unwrap_or(saved.joined.id);

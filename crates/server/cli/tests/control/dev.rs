@@ -9,6 +9,8 @@ use ironfield_protocol::api::Phase;
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
 use serde_json::json;
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::process::Command;
 use std::time::Duration;
 
@@ -66,6 +68,26 @@ fn dev_takes_games_at_another_address_with_the_keys_of_its_last_run() {
         assert!(until("dev has stopped", || dev.0.try_wait().unwrap()).success());
     }
     assert_eq!(fs::read(data.join("data/level")).unwrap(), b"the game's own");
+}
+
+#[test]
+fn dev_lends_its_key_to_no_caller() {
+    let lab = Lab::new(false);
+    let (mut dev, url, key) = start(&lab, "dev");
+    // An HTTP client would resolve the dots before it sent the request.
+    let status = |path: &str, headers: &str| {
+        let mut socket = TcpStream::connect(url.strip_prefix("http://").unwrap()).unwrap();
+        write!(socket, "GET {path} HTTP/1.1\r\nHost: a\r\n{headers}\r\n").unwrap();
+        BufReader::new(socket).lines().next().unwrap().unwrap()[9..12].to_owned()
+    };
+    assert_eq!(status("/v1/key", &format!("Authorization: Bearer {key}\r\n")), "200");
+    for climb in ["../", "%2e%2e/", "..\\", "a/../../"] {
+        assert_eq!(status(&format!("/v1/broadcasts/{climb}key"), ""), "401", "{climb}");
+    }
+    // The answer comes without the body, so that is not being gathered.
+    assert_eq!(status("/v1/broadcasts/../key", "Content-Length: 60000000\r\n"), "401");
+    dev.signal(libc::SIGINT);
+    until("dev has stopped", || dev.0.try_wait().unwrap());
 }
 
 #[test]

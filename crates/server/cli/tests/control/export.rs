@@ -220,3 +220,18 @@ fn the_best_version_of_a_match_prevails_and_no_cursor_passes_an_event_that_was_n
         "0000abc|7"
     );
 }
+
+#[test]
+fn tables_that_are_emptied_while_the_export_waits_are_filled_again() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let postgres = Postgres::start(&mut lab);
+    let _export = postgres.export(&lab, &lab.url(1));
+    archive_a_match(&lab, "before");
+    postgres.await_answer("SELECT count(*) FROM ironfield_matches", "1");
+    let has_read_its_cursor = "SELECT count(*) FROM pg_stat_activity
+                               WHERE state = 'idle' AND query LIKE 'SELECT cursor FROM%'";
+    postgres.await_answer(has_read_its_cursor, "1");
+    postgres.ask("TRUNCATE ironfield_cursors, ironfield_matches, ironfield_players");
+    archive_a_match(&lab, "after");
+    postgres.await_answer("SELECT count(*) FROM ironfield_matches", "2");
+}

@@ -6,32 +6,76 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 
+/// A server outside the cluster. Its certificate is from the issuer in the lab's `public-authority.pem`.
+struct Stranger {
+    listener: TcpListener,
+    tls: Arc<rustls::ServerConfig>,
+}
+
+impl Stranger {
+    fn beside(lab: &Lab) -> Stranger {
+        let public = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+        std::fs::write(lab.path("keys/public-authority.pem"), public.cert.pem()).unwrap();
+        let provider = ironfield_transport_tls::PROVIDER.clone();
+        let mut tls = rustls::ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_single_cert(vec![public.cert.der().clone()], public.signing_key.into())
+            .unwrap();
+        tls.alpn_protocols = vec![b"h2".into()];
+        Stranger { listener: TcpListener::bind("127.0.0.1:0").unwrap(), tls: Arc::new(tls) }
+    }
+
+    fn port(&self) -> u16 {
+        self.listener.local_addr().unwrap().port()
+    }
+
+    /// Waits for a caller, and returns whether that sends anything after the handshake.
+    fn is_sent_a_request(&self) -> bool {
+        let tls = rustls::ServerConnection::new(self.tls.clone()).unwrap();
+        rustls::StreamOwned::new(tls, self.listener.accept().unwrap().0).read(&mut [0; 99]).is_ok()
+    }
+}
+
+#[test]
+fn a_new_node_joins_only_those_who_show_the_clusters_certificate() {
+    for role in ["host", "gateway"] {
+        let mut lab = Lab::new(true);
+        let stranger = Stranger::beside(&lab);
+        lab.plan(1, role, &format!("--join localhost:{}", stranger.port()));
+        lab.start(1);
+        assert!(!stranger.is_sent_a_request(), "a {role} sent its key to a stranger");
+    }
+}
+
+#[test]
+fn a_new_node_follows_no_redirect() {
+    let [first, second] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut lab = Lab::new(false);
+    lab.plan(1, "gateway", &format!("--join {}", first.local_addr().unwrap()));
+    lab.start(1);
+    let mut call = first.accept().unwrap().0;
+    let elsewhere = second.local_addr().unwrap();
+    let head = format!("Location: http://{elsewhere}/\r\nContent-Length: 0\r\nConnection: close");
+    assert_ne!(call.read(&mut [0; 999]).unwrap(), 0);
+    write!(call, "HTTP/1.1 307 Temporary Redirect\r\n{head}\r\n\r\n").unwrap();
+    first.accept().expect("it tries again");
+    second.set_nonblocking(true).unwrap();
+    assert!(second.accept().is_err(), "it went where it was sent");
+}
+
 #[test]
 fn a_node_calls_only_those_who_show_the_clusters_certificate() {
     let lab = Lab::new(true);
-    let public = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
-    std::fs::write(lab.path("keys/public-authority.pem"), public.cert.pem()).unwrap();
-    let lab = lab.with_cell("");
-    let trap = TcpListener::bind("127.0.0.1:0").unwrap();
-    let port = trap.local_addr().unwrap().port();
-
-    let provider = ironfield_transport_tls::PROVIDER.clone();
-    let mut tls = rustls::ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
-        .unwrap()
-        .with_no_client_auth()
-        .with_single_cert(vec![public.cert.der().clone()], public.signing_key.into())
-        .unwrap();
-    tls.alpn_protocols = vec![b"h2".into()];
-    let caught = std::thread::scope(|scope| {
-        let caught = scope.spawn(|| {
-            let tls = rustls::ServerConnection::new(Arc::new(tls)).unwrap();
-            rustls::StreamOwned::new(tls, trap.accept().unwrap().0).read(&mut [0; 99])
-        });
+    let stranger = Stranger::beside(&lab);
+    let (lab, trap, port) = (lab.with_cell(""), &stranger.listener, stranger.port());
+    let is_caught = std::thread::scope(|scope| {
+        let is_caught = scope.spawn(|| stranger.is_sent_a_request());
         assert!(!lab.run(1, &format!("admin add https://localhost:{port}")).status.success());
-        caught.join().unwrap()
+        is_caught.join().unwrap()
     });
-    assert!(caught.is_err(), "a stranger with a public certificate was sent a request");
+    assert!(!is_caught, "a stranger with a public certificate was sent a request");
 
     let refusal = text(&lab.run(1, &format!("admin add http://127.0.0.1:{port}")));
     trap.set_nonblocking(true).unwrap();

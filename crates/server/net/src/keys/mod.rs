@@ -309,9 +309,14 @@ impl Keys {
         self.loaded().trust.clone()
     }
 
-    /// The TLS settings for calling another node's API. They trust only the cluster's authority.
-    pub fn api_client_tls(&self) -> Arc<ClientConfig> {
-        self.loaded().tls.api_client.clone()
+    /// The settings with which a node calls the cluster's other servers over HTTP: another node, the cell that it
+    /// joins, or `ironfield store`. They trust only the cluster's authority, and not the others of `trust.pem`, and
+    /// they use no proxy and follow no redirect. `protocols` are offered by ALPN.
+    pub fn http_client(&self, protocols: &[&[u8]]) -> reqwest::ClientBuilder {
+        let mut tls = ClientConfig::clone(&self.loaded().tls.api_client);
+        tls.alpn_protocols = protocols.iter().map(|it| it.to_vec()).collect();
+        let builder = reqwest::Client::builder().tls_backend_preconfigured(tls);
+        builder.no_proxy().redirect(reqwest::redirect::Policy::none())
     }
 
     /// Whether a certificate that a node once showed is still of an accepted authority.
