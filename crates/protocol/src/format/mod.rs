@@ -92,7 +92,7 @@ impl Format {
     /// only those.
     pub const FLOOR: Format = Format(3);
     /// The newest format that this build speaks.
-    pub const NEWEST: Format = Format(4);
+    pub const NEWEST: Format = Format(5);
 
     /// A made-up successor of the newest format, with a command and a checkpoint field of its
     /// own. Only tests speak it, so that one build can rehearse a whole upgrade.

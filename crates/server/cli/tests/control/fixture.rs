@@ -323,12 +323,13 @@ fixtures! {
     format_2: 2, "disks.tar.gz";
     format_3: 3, "disks.tar.gz";
     format_3_with_a_store: 3, "disks-with-store.tar.gz";
+    format_4: 4, "disks.tar.gz";
     newest_format: super::Format::NEWEST.0, "disks.tar.gz";
 }
 
 #[test]
 fn every_format_has_its_tests() {
-    assert_eq!(Format::NEWEST, Format(4), "list the format that has been frozen in `fixtures!`");
+    assert_eq!(Format::NEWEST, Format(5), "list the format that has been frozen in `fixtures!`");
 }
 
 /// The fixture has the three archive folders of a cell of that commit, and what its API served of three matches.
