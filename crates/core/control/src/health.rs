@@ -11,7 +11,7 @@ mod checks;
 mod damage;
 pub mod evidence;
 mod groups;
-mod keys;
+pub mod keys;
 pub mod nodes;
 pub mod places;
 pub mod play;

@@ -1,5 +1,6 @@
 //! What is known of the other end of one HTTP connection.
 
+use ironfield_server_listener::Standing;
 use ironfield_server_net::keys::KeyName;
 use ironfield_server_net::{Faults, Keys, Traffic};
 use ironfield_server_rpc::key_shares::Slot;
@@ -42,6 +43,24 @@ pub struct Caller {
     pub read_without_key: AtomicUsize,
     /// Set when the connection has read its ration, until it has waited for its turn.
     pub has_had_ration: AtomicBool,
+}
+
+impl Standing for Caller {
+    fn unknown(ip: IpAddr) -> Caller {
+        Caller::new(ip)
+    }
+
+    fn ip(&self) -> IpAddr {
+        self.ip
+    }
+
+    fn is_kept(&self) -> bool {
+        self.is_peer() || self.slot.lock().unwrap().is_some()
+    }
+
+    fn is_being_served(&self) -> bool {
+        Arc::strong_count(&self.requests) > 1
+    }
 }
 
 impl Caller {
@@ -107,10 +126,6 @@ impl Caller {
         self.pace.lock().unwrap().clone()
     }
 
-    pub fn is_being_served(&self) -> bool {
-        Arc::strong_count(&self.requests) > 1
-    }
-
     /// Moves the connection to the share of `key` if `take_slot` finds it a slot there, and returns
     /// whether it is kept.
     pub fn keep(&self, key: KeyName, take_slot: impl FnOnce() -> Option<Slot>) -> bool {
@@ -127,10 +142,6 @@ impl Caller {
     /// The key in whose share it is kept.
     pub fn keeper(&self) -> Option<KeyName> {
         self.slot.lock().unwrap().as_ref().map(|(key, _)| *key)
-    }
-
-    pub fn is_kept(&self) -> bool {
-        self.is_peer() || self.slot.lock().unwrap().is_some()
     }
 
     pub fn release_if_retired(&self, keys: &Keys) {

@@ -8,11 +8,13 @@ use crate::extract::FILE_TIMEOUT;
 use crate::node::Node;
 use crate::stall::STALL_TIMEOUT;
 use crate::streams::Streams;
-use crate::unkept::Unkept;
 use axum::Router;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
+use ironfield_server_listener::{
+    AUTHENTICATION_TIMEOUT, HEAD_BYTES_MAX, IDLE_TIMEOUT, Places, Standing,
+};
 use ironfield_server_net::{Faults, Traffic};
 use std::io;
 use std::pin::{Pin, pin};
@@ -22,14 +24,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::time::{Sleep, sleep};
 use tower_http::add_extension::AddExtension;
-
-/// How long a connection may stay without being kept. A kept one's key is checked this often.
-const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
-
-const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// How long a connection that this side has closed goes on discarding what the client still sends.
 const LINGER_TIME: Duration = Duration::from_secs(10);
@@ -39,9 +35,6 @@ const STREAMS_MAX: u32 = 1024;
 /// With megabytes in the kernel, a slow reader would show no progress for so long as to count as stalled.
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES_MAX: u32 = 128 << 10;
-
-/// The feed's cursor is what makes a request's head long.
-const HEAD_BYTES_MAX: u32 = 64 << 10;
 
 /// The most that is read from a caller that is not a node, before the others have their turn.
 /// Decoding that many bytes of headers costs about as much as a handshake.
@@ -54,30 +47,12 @@ const READ_WITHOUT_KEY_MAX: usize = 128 << 10;
 
 pub async fn serve(node: Arc<Node>, listener: TcpListener, tls: bool) {
     let router = crate::routes::router(node.clone());
-    let connections_max = ironfield_server_net::Descriptors::shares().api;
-    let slots = Arc::new(Semaphore::new(connections_max));
-    let mut unkept = Unkept::new(connections_max / 2);
-    while let Ok(slot) = slots.clone().acquire_owned().await {
-        let Ok((tcp, from)) = listener.accept().await else {
-            // The process is most likely out of descriptors, and spinning would not bring any back.
-            sleep(Duration::from_millis(100)).await;
-            continue;
-        };
-        let caller = Arc::new(Caller::new(from.ip().to_canonical()));
+    let all = ironfield_server_net::Descriptors::shares().api;
+    let serve = |tcp, caller: Arc<Caller>| {
         let connection = connect(node.clone(), router.clone(), caller.clone(), tcp, tls);
-        let paced = caller.clone();
-        let task = tokio::spawn(async move {
-            let _slot = slot;
-            paced.take_turns(connection).await
-        });
-        let is_full = slots.available_permits() == 0;
-        if let Some(victim) = unkept.add(&caller, task.abort_handle(), is_full) {
-            victim.abort();
-        }
-        // Accepting is quicker than serving. Without this a crowd's newcomers would push each other
-        // out before any had been read.
-        tokio::task::yield_now().await;
-    }
+        async move { caller.take_turns(connection).await }
+    };
+    ironfield_server_listener::accept(listener, Places { all, unkept: all / 2 }, serve).await
 }
 
 async fn connect(

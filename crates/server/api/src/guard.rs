@@ -98,6 +98,16 @@ pub async fn limit_unsent_files(State(node): Shared, response: Response) -> Resu
     unsent.ensure_room().map(|()| unsent.charge(response))
 }
 
+/// Holds back a large answer that needs no key until it has its turn.
+pub async fn pace_public_file(
+    State(node): Shared,
+    Extension(caller): Extension<Arc<Caller>>,
+    response: Response,
+) -> Response {
+    node.public_files.await_turn(caller.ip, response.body().size_hint().lower()).await;
+    response
+}
+
 /// Records the metrics of a request.
 pub async fn measure(request: Request, next: Next) -> Response {
     let started = Instant::now();

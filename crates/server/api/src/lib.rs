@@ -31,7 +31,6 @@ mod scopes;
 mod stall;
 mod streams;
 mod tls;
-mod unkept;
 mod unsent;
 
 pub use audit::{AUDIT_TARGET, AuditWriter};
@@ -88,6 +87,7 @@ pub fn start(config: Config, listener: std::net::TcpListener) -> std::io::Result
     let listener = tokio::net::TcpListener::from_std(listener)?;
     let node = start_layers(config, Audit::start()?);
     spawn(&node, |served| connection::serve(served, listener, node.tls));
+    spawn(&node, async |node| node.keep_following_stores_keys(&node.cell_settings.archive).await);
     Ok(node)
 }
 
@@ -113,6 +113,7 @@ fn start_layers(config: Config, audit: Audit) -> Arc<Node> {
         readiness: Default::default(),
         broadcasts: Default::default(),
         unsent_files: Default::default(),
+        public_files: Default::default(),
     });
 
     ironfield_server_rpc::start(&peers);

@@ -6,6 +6,7 @@ use crate::unsent::Unsent;
 use axum::extract::State;
 use ironfield_server_admin::admin::Admin;
 use ironfield_server_cell::monitor::CellMonitor;
+use ironfield_server_listener::PublicFiles;
 use ironfield_server_matches::matches::Matches;
 use ironfield_server_rpc::pace::Pace;
 use ironfield_server_rpc::peers::Peers;
@@ -19,6 +20,7 @@ pub struct Node {
     /// All broadcasts together get as much of the thread, and of the memory for unsent answers, as one API key does.
     pub(crate) broadcasts: Arc<Pace>,
     pub(crate) unsent_files: Unsent,
+    pub(crate) public_files: PublicFiles,
 }
 
 ironfield_server_rpc::layer!(Node: admin: Admin, Matches, CellMonitor, Peers);

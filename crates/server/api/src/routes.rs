@@ -35,15 +35,17 @@ pub fn router(node: Arc<Node>) -> Router {
         .route_layer(from_fn_with_state(node.clone(), guard::require_peer));
     let broadcasts = get(broadcast::file)
         .route_layer(map_response_with_state(node.clone(), guard::limit_unsent_files));
+    let public_files = console::routes()
+        .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
+        .route_layer(map_response_with_state(node.clone(), guard::pace_public_file));
     Router::new()
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))
-        .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
         .route(public::BROADCAST_FILE, broadcasts)
         .merge(keyed)
         .merge(internal)
         .with_state(node)
-        .merge(console::routes())
+        .merge(public_files)
         .fallback(async || Error::not_found("there is no such route"))
 }
 

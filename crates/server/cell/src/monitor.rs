@@ -6,6 +6,7 @@ use ironfield_core_control::admission::blocks::Block;
 use ironfield_core_control::admission::effort::EffortMeter;
 use ironfield_core_control::admission::headroom::Ratchet;
 use ironfield_core_control::admission::reservations::Reservations;
+use ironfield_core_control::health::keys::Digests;
 use ironfield_protocol::CellId;
 use ironfield_server_rpc::peers::Peers;
 use std::collections::BTreeSet;
@@ -21,6 +22,8 @@ pub struct CellMonitor {
     /// The cells that this cell's key group has found missing from callers' lists.
     pub missed_cells: Mutex<BTreeSet<CellId>>,
     pub reservations: Mutex<Reservations>,
+    /// The digests of the keys that `ironfield store` had when it last answered this host.
+    pub(crate) stores_keys: Mutex<Digests>,
     pub(crate) metrics: Metrics,
     /// Whether admission control is off.
     pub(crate) admits_all: bool,
@@ -46,6 +49,7 @@ impl CellMonitor {
             cores,
             drains_asked: Default::default(),
             missed_cells: Default::default(),
+            stores_keys: Default::default(),
             reservations: Default::default(),
             effort: Default::default(),
             ratchet: Default::default(),

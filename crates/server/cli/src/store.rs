@@ -64,7 +64,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         tracing::info!(build = crate::BUILD, listen = %args.listen, tls = access.tls, "started");
         tokio::select! {
-            () = ironfield_server_store::serve(directory, listener.try_into()?, access) => {}
+            served = tokio::spawn(ironfield_server_store::serve(directory, listener.try_into()?, access)) => served?,
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }

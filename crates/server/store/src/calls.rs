@@ -1,5 +1,6 @@
 //! The S3 calls that the store answers. `s3s` parses them and checks their signatures, and refuses the others.
 
+use crate::access::Access;
 use crate::directory::{self, Condition, Directory, Error, Query, version};
 use crate::uploads::{UploadName, Uploads};
 use futures_util::StreamExt;
@@ -41,11 +42,12 @@ impl From<Error> for S3Error {
 pub struct Calls {
     directory: Arc<Directory>,
     uploads: Uploads,
+    access: Access,
 }
 
 impl Calls {
-    pub fn new(directory: Directory) -> Calls {
-        Calls { directory: Arc::new(directory), uploads: Uploads::default() }
+    pub fn new(directory: Directory, access: Access) -> Calls {
+        Calls { directory: Arc::new(directory), uploads: Uploads::default(), access }
     }
 
     /// Runs `work` on a thread that may block. It runs to its end even if the client hangs up.
@@ -98,6 +100,7 @@ fn page_size(asked: Option<i32>) -> usize {
 #[async_trait::async_trait]
 impl S3 for Calls {
     async fn create_bucket(&self, req: S3Request<CreateBucketInput>) -> Answer<CreateBucketOutput> {
+        self.access.confirm(&req.credentials)?;
         self.on_disk(move |disk| disk.create_bucket(&req.input.bucket)).await?;
         Ok(S3Response::new(CreateBucketOutput::default()))
     }
@@ -114,6 +117,7 @@ impl S3 for Calls {
         let PutObjectInput { bucket, key, body, if_match, if_none_match, metadata, .. } = req.input;
         refuse_metadata(metadata)?;
         let (condition, draft) = (condition(if_match, if_none_match)?, self.receive(body).await?);
+        self.access.confirm(&req.credentials)?;
         let version = self.on_disk(move |disk| disk.publish(&bucket, &key, draft, &condition));
         let e_tag = Some(ETag::Strong(version.await?));
         Ok(S3Response::new(PutObjectOutput { e_tag, ..Default::default() }))
@@ -219,6 +223,7 @@ impl S3 for Calls {
     async fn upload_part(&self, req: S3Request<UploadPartInput>) -> Answer<UploadPartOutput> {
         let UploadPartInput { bucket, key, upload_id: id, part_number, body, .. } = req.input;
         let file = self.receive(body).await?.into_temp_path();
+        self.access.confirm(&req.credentials)?;
         let version = self.uploads.add_part(&UploadName { bucket, key, id }, part_number, file)?;
         let e_tag = Some(ETag::Strong(version));
         Ok(S3Response::new(UploadPartOutput { e_tag, ..Default::default() }))
@@ -228,6 +233,7 @@ impl S3 for Calls {
         &self,
         req: S3Request<CompleteMultipartUploadInput>,
     ) -> Answer<CompleteMultipartUploadOutput> {
+        self.access.confirm(&req.credentials)?;
         let input = req.input;
         let condition = condition(input.if_match, input.if_none_match)?;
         let name = UploadName { bucket: input.bucket, key: input.key, id: input.upload_id };

@@ -5,50 +5,30 @@
 
 #![forbid(unsafe_code)]
 
+mod access;
 mod calls;
 mod directory;
 mod uploads;
 
+pub use access::Access;
 pub use directory::Directory;
 
-use hyper_util::rt::{TokioIo, TokioTimer};
-use ironfield_server_net::Keys;
-use ironfield_server_net::keys::StoreKey;
-use s3s::auth::{S3Auth, SecretKey};
+use hyper::body::Incoming;
+use hyper::header::{CONNECTION, CONTENT_TYPE, HeaderValue};
+use hyper::service::service_fn;
+use hyper::{Method, Request};
+use ironfield_server_listener::{AUTHENTICATION_TIMEOUT, Places, Standing, Visitor};
+use ironfield_server_net::Descriptors;
+use ironfield_server_net::keys::STORE_DIGEST_HEADERS;
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
-use s3s::{S3Result, s3_error};
+use s3s::{HttpError, HttpResponse, s3_error};
 use std::sync::Arc;
-use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// A connection is closed after this long without a request. Hosts close theirs after 90 s.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-
-const ACCEPT_RETRY_AFTER: Duration = Duration::from_millis(100);
-
-/// Who may use the store, and how they reach it.
-#[derive(Clone)]
-pub struct Access {
-    /// The cluster's keys, which give the store its certificate and the hosts their access key.
-    pub keys: Keys,
-    /// A further access key, for a client that cannot read the keys folder.
-    pub extra_key: Option<StoreKey>,
-    pub tls: bool,
-}
-
-#[async_trait::async_trait]
-impl S3Auth for Access {
-    async fn get_secret_key(&self, id: &str) -> S3Result<SecretKey> {
-        let mut accepted = self.keys.store_keys().into_iter().chain(self.extra_key.clone());
-        let key = accepted.find(|key| key.id == id).map(|key| key.secret.into());
-        key.ok_or_else(|| s3_error!(InvalidAccessKeyId, "the store does not have this access key"))
-    }
-}
+/// The most connections that have yet to show a key. Each may hold a long head, and each host opens dozens at once.
+const UNKEPT_MAX: usize = 1024;
 
 /// Serves the directory until the future is dropped.
 pub async fn serve(directory: Directory, listener: TcpListener, access: Access) {
@@ -58,35 +38,62 @@ pub async fn serve(directory: Directory, listener: TcpListener, access: Access) 
         // clock need not lock a host out.
         config.presigned_url_max_skew_time_secs = u32::MAX;
     }
-    let mut service = S3ServiceBuilder::new(calls::Calls::new(directory));
+    let mut service = S3ServiceBuilder::new(calls::Calls::new(directory, access.clone()));
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
     service.set_auth(access.clone());
-    let service = service.build();
-    loop {
-        match listener.accept().await {
-            Ok((socket, _)) => drop(tokio::spawn(accept(socket, service.clone(), access.clone()))),
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(ACCEPT_RETRY_AFTER).await;
-            }
-        }
-    }
+    service.set_access(access.clone());
+    let (service, all) = (service.build(), Descriptors::shares().clients);
+    let serve = |socket, visitor| connect(socket, visitor, service.clone(), access.clone());
+    let places = Places { all, unkept: UNKEPT_MAX.min(all / 2) };
+    ironfield_server_listener::accept(listener, places, serve).await
 }
 
-async fn accept(socket: TcpStream, service: S3Service, access: Access) -> std::io::Result<()> {
+async fn connect(
+    socket: TcpStream,
+    visitor: Arc<Visitor>,
+    s3: S3Service,
+    access: Access,
+) -> std::io::Result<()> {
     socket.set_nodelay(true)?;
+    let service =
+        service_fn(|request| answer(request, visitor.clone(), s3.clone(), access.clone()));
     if !access.tls {
-        return answer(socket, service).await;
+        return visitor.serve(socket, false, service).await;
     }
     let acceptor = TlsAcceptor::from(Arc::new(access.keys.api_tls(socket.local_addr()?.ip())));
-    answer(tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??, service).await
+    let stream = tokio::time::timeout(AUTHENTICATION_TIMEOUT, acceptor.accept(socket)).await??;
+    visitor.serve(stream, false, service).await
 }
 
 async fn answer(
-    stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
-    service: S3Service,
-) -> std::io::Result<()> {
-    let mut http = hyper::server::conn::http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
-    http.serve_connection(TokioIo::new(stream), service).await.map_err(std::io::Error::other)
+    mut request: Request<Incoming>,
+    visitor: Arc<Visitor>,
+    s3: S3Service,
+    access: Access,
+) -> Result<HttpResponse, HttpError> {
+    request.extensions_mut().insert(visitor.clone());
+    let mut response = if is_form(&request) {
+        let refusal = s3_error!(NotImplemented, "the store takes no forms").to_http_response();
+        refusal.map_err(|error| HttpError::new(error.into()))?
+    } else {
+        s3.call(request.map(Into::into)).await?
+    };
+    // A caller with no key is answered once. Hosts make such a call to learn which keys the store has.
+    if !visitor.is_kept() {
+        let (headers, digests) = (response.headers_mut(), access.keys.summary().digests);
+        headers.insert(CONNECTION, HeaderValue::from_static("close"));
+        for (kind, header) in STORE_DIGEST_HEADERS {
+            headers.insert(header, digests[kind].parse().expect("it is hexadecimal"));
+        }
+    }
+    Ok(response)
+}
+
+/// `s3s` would gather a form in memory before it looked for a signature.
+fn is_form(request: &Request<Incoming>) -> bool {
+    let names_a_form = |media_type: &HeaderValue| {
+        String::from_utf8_lossy(media_type.as_bytes()).to_lowercase().contains("form-data")
+    };
+    request.method() == Method::POST
+        && request.headers().get_all(CONTENT_TYPE).iter().any(names_a_form)
 }

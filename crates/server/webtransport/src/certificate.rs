@@ -43,8 +43,16 @@ impl Certificate {
             .with_single_cert(vec![der], PrivatePkcs8KeyDer::from(key.serialize_der()).into())?;
         (tls.alpn_protocols, tls.send_tls13_tickets) = (vec![b"h3".to_vec()], 0);
         let mut config = ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls)?));
-        config.transport_config(Arc::new(transport())).incoming_buffer_size(BUFFER_BYTES.into());
+        config.incoming_buffer_size(BUFFER_BYTES.into());
         Ok(Certificate { sha256, config, made: now })
+    }
+
+    /// The settings of one connection, which drops `held` only once it has closed and drained.
+    pub fn config_holding(&self, held: impl Send + Sync + 'static) -> Arc<ServerConfig> {
+        let (mut config, mut transport) = (self.config.clone(), transport());
+        transport.congestion_controller_factory(Arc::new(WithFloor(held)));
+        config.transport_config(Arc::new(transport));
+        Arc::new(config)
     }
 
     /// Whether it is time for another, because a day has passed or the clock has been set back.
@@ -64,8 +72,7 @@ fn transport() -> TransportConfig {
         .datagram_send_buffer_size(BUFFER_BYTES as usize)
         .max_idle_timeout(Some(VarInt::from_u32(SILENCE_MS_MAX).into()))
         // A probe that is too large would count as a loss.
-        .mtu_discovery_config(None)
-        .congestion_controller_factory(Arc::new(WithFloor));
+        .mtu_discovery_config(None);
     transport
 }
 

@@ -10,9 +10,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 /// Makes controllers whose window is never less than it was at first, which is ten packets.
-pub struct WithFloor;
+/// A connection keeps its factory until it has drained, and so it keeps whatever the factory holds.
+pub struct WithFloor<T>(pub T);
 
-impl ControllerFactory for WithFloor {
+impl<T> ControllerFactory for WithFloor<T> {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
         Box::new(Floored(Arc::new(CubicConfig::default()).build(now, mtu)))
     }

@@ -37,12 +37,13 @@ const PACKET_COST_US_MAX: u64 = 50;
 /// Writes, each with the session that it is for.
 pub type Batch = Vec<(mpsc::Sender<Write>, Write)>;
 
-/// The handshakes that one address may still begin.
-pub struct AddressPlaces(Semaphore);
+/// The handshakes that one address may still begin. One that opens no session keeps its place until its connection has
+/// drained, since that counts against [`CONNECTIONS_MAX`], and the caller can make it take a minute.
+pub struct AddressPlaces(Arc<Semaphore>);
 
 impl Default for AddressPlaces {
     fn default() -> AddressPlaces {
-        AddressPlaces(Semaphore::new(HANDSHAKES_PER_ADDRESS_MAX))
+        AddressPlaces(Semaphore::new(HANDSHAKES_PER_ADDRESS_MAX).into())
     }
 }
 
@@ -131,7 +132,8 @@ impl Endpoint {
 
     async fn open(&self, caller: Incoming) -> Option<(Session, Offer)> {
         let address = self.addresses.of(subscriber(caller.remote_address().ip()));
-        let (Ok(_its_place), Ok(_our_place)) = (address.0.try_acquire(), self.places.try_acquire())
+        let (Ok(its_place), Ok(_our_place)) =
+            (address.0.clone().try_acquire_owned(), self.places.try_acquire())
         else {
             ignore(caller);
             return None;
@@ -139,7 +141,12 @@ impl Endpoint {
         let turn = self.turn.lock().await;
         sleep(HANDSHAKE_GAP).await;
         drop(turn);
-        Session::accept(caller.await.ok()?, |path| self.offers.take_by_path(path)).await
+        let held = Arc::new(Mutex::new(Some((its_place, address))));
+        let config = self.offers.certificate().config_holding(held.clone());
+        let connection = caller.accept_with(config).ok()?.await.ok()?;
+        let opened = Session::accept(connection, |path| self.offers.take_by_path(path)).await?;
+        held.lock().await.take();
+        Some(opened)
     }
 }
 
@@ -147,4 +154,32 @@ impl Endpoint {
 fn ignore(caller: Incoming) {
     counter!("ironfield_edge_webtransport_calls_ignored_total").increment(1);
     caller.ignore();
+}
+
+#[tokio::test]
+async fn a_caller_that_hangs_up_keeps_its_place_until_its_connection_has_drained() {
+    use quinn::crypto::rustls::QuicClientConfig;
+    let (offers, (addresses, turn, usage)) =
+        (Offers::new(String::new()).unwrap(), Default::default());
+    let (config, loopback) = (offers.certificate().config.clone(), ([127, 0, 0, 1], 0).into());
+    let endpoint = Endpoint { index: 0, offers, addresses, places: Semaphore::new(1), turn, usage };
+    let [server, client] =
+        [quinn::Endpoint::server(config, loopback), quinn::Endpoint::client(loopback)]
+            .map(Result::unwrap);
+
+    // It does not trust the server's certificate, and so hangs up.
+    let mut tls = (*ironfield_server_net::Trust::default().tls()).clone();
+    tls.alpn_protocols = vec![b"h3".into()];
+    let distrust = quinn::ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).unwrap()));
+    let _call = client.connect_with(distrust, server.local_addr().unwrap(), "localhost").unwrap();
+    assert!(endpoint.open(server.accept().await.unwrap()).await.is_none());
+
+    let address = endpoint.addresses.of(loopback.ip());
+    let held = || HANDSHAKES_PER_ADDRESS_MAX - address.0.available_permits();
+    // The endpoint hears a moment later that a connection has drained.
+    let is_held = held() == 1;
+    sleep(HANDSHAKE_GAP).await;
+    assert!(is_held || server.open_connections() == 0);
+    server.wait_idle().await;
+    assert_eq!(held(), 0);
 }

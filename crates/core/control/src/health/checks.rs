@@ -17,6 +17,7 @@ const CHECKS: &[fn(&Evidence) -> Vec<Problem>] = &[
     nodes::clocks_agree,
     keys::all_are_read,
     keys::all_are_the_same,
+    keys::store_has_the_same,
     records::disks_are_vouched_for,
     damage::nothing_is_lost,
     groups::none_waits_for_a_host,

@@ -3,6 +3,7 @@
 use crate::health::gather;
 use crate::monitor::CellMonitor;
 use futures_util::future::{join_all, try_join};
+use ironfield_core_control::health::keys;
 use ironfield_core_control::health::problem::{Problem, ProblemName, texts_and_names};
 use ironfield_protocol::CellId;
 use ironfield_protocol::api::{CellSummary, Cells};
@@ -28,6 +29,12 @@ impl CellMonitor {
                 self.info.id
             ));
             problem.add_to(&mut own.problems, &mut own.problem_names);
+        }
+        let own_keys = self.keys.summary().digests;
+        for other in cells.iter_mut().filter(|it| it.cell != self.info.cell) {
+            for problem in keys::unlike_those_of(self.info.cell, &own_keys, &other.key_digests) {
+                problem.add_to(&mut other.problems, &mut other.problem_names);
+            }
         }
         Ok(Cells { cells })
     }

@@ -2,6 +2,7 @@
 
 pub mod cells;
 pub mod report;
+mod store_keys;
 
 use crate::health::report::GetReport;
 use crate::monitor::CellMonitor;

@@ -88,7 +88,7 @@ impl Rpc for GetReport {
             archiving: archiving(node),
             has_unarchived_evidence: has_evidence == Some(true),
             unix_s: Some(now),
-            keys: node.keys.summary(),
+            keys: node.keys_to_report(),
             clashes: node.membership.clashes(),
             has_expired_certificate: node.keys.public_expiry_unix_s().is_some_and(|at| at < now),
         })

@@ -123,7 +123,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let trust = args.listen.map(|_| keys_dir.join(TRUST_FILE));
     dev.print_welcome(&format!("http://{}", listener.local_addr()?), trust);
     tokio::select! {
-        served = axum::serve(listener, proxy::router(dev.clone())) => served?,
+        served = tokio::spawn(proxy::serve(dev.clone(), listener)) => served?,
         shown = dev.keep_showing(if args.no_bots { &[] } else { &EXHIBITIONS }) => shown?,
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}

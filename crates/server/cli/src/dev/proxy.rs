@@ -3,22 +3,27 @@
 //! server has.
 
 use super::{Client, Dev};
-use axum::body::Bytes;
+use axum::body::{Bytes, HttpBody};
 use axum::extract::{DefaultBodyLimit, Path, Request, State};
 use axum::http::{HeaderMap, HeaderName, Method, Uri, header};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::middleware::{Next, from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryFutureExt};
+use hyper_util::service::TowerToHyperService;
 use ironfield_protocol::api::{Pass, ProblemCode};
 use ironfield_protocol::{MatchId, NodeId};
 use ironfield_server_api::Error;
+use ironfield_server_listener::{Places, PublicFiles, Standing, Visitor};
+use ironfield_server_net::Descriptors;
 use ironfield_server_net::keys::Scope;
 use serde_json::{Value, json};
 use std::future::ready;
 use std::sync::Arc;
+use tokio::net::TcpListener;
+use tower_http::add_extension::AddExtension;
 
 type Shared = State<Arc<Dev>>;
 
@@ -27,7 +32,17 @@ const BODY_BYTES_MAX: usize = 64 << 20;
 /// The most matches with bots at a time. Each bot has a thread.
 const BOT_MATCHES_MAX: usize = 32;
 
-pub fn router(dev: Arc<Dev>) -> Router {
+pub async fn serve(dev: Arc<Dev>, listener: TcpListener) {
+    let (router, all) = (router(dev), Descriptors::shares().api);
+    let serve = |tcp, visitor: Arc<Visitor>| {
+        let service = TowerToHyperService::new(AddExtension::new(router.clone(), visitor.clone()));
+        async move { visitor.serve(tcp, true, service).await }
+    };
+    ironfield_server_listener::accept(listener, Places { all, unkept: all / 2 }, serve).await
+}
+
+fn router(dev: Arc<Dev>) -> Router {
+    let pace = map_response_with_state(Arc::default(), pace_public_file);
     Router::new()
         .route("/dev", get(hosts))
         .route("/dev/hosts/{id}/kill", post(kill))
@@ -40,17 +55,34 @@ pub fn router(dev: Arc<Dev>) -> Router {
         .route("/trust.pem", get(async |State(dev): Shared| dev.cluster.access().trust_pem.clone()))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .with_state(dev)
-        .merge(ironfield_server_api::console::routes())
+        .merge(ironfield_server_api::console::routes().route_layer(pace))
 }
 
-async fn check_key(State(dev): Shared, request: Request, next: Next) -> Response {
+async fn pace_public_file(
+    State(files): State<Arc<PublicFiles>>,
+    Extension(visitor): Extension<Arc<Visitor>>,
+    response: Response,
+) -> Response {
+    files.await_turn(visitor.ip(), response.body().size_hint().lower()).await;
+    response
+}
+
+async fn check_key(
+    State(dev): Shared,
+    Extension(visitor): Extension<Arc<Visitor>>,
+    request: Request,
+    next: Next,
+) -> Response {
     let value = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     match value.and_then(|value| dev.keys.identify_api_key(value.strip_prefix("Bearer ")?)) {
         // The hosts check the scope of what is forwarded to them.
         Some(key) if key.scope < Scope::Operator && request.uri().path().starts_with("/dev") => {
             ironfield_server_api::forbidden(key, Scope::Operator)
         }
-        Some(_) => next.run(request).await,
+        Some(key) => {
+            visitor.keep_while(move || dev.keys.api_key_names().contains(&key));
+            next.run(request).await
+        }
         None => {
             Error::new(ProblemCode::Unauthorized, "use the key that `dev` printed").into_response()
         }

@@ -26,7 +26,10 @@ use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::filter_fn;
 use tracing_subscriber::fmt::writer::MakeWriterExt;
+use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::util::SubscriberInitExt;
 
 /// The most blocking threads that the API may have. They read and write the archive, and decompress
 /// replays. Disks that hang can hold 20 of them.
@@ -101,6 +104,9 @@ fn lower_priority() {
     unsafe { libc::nice(NICENESS_STEP) };
 }
 
+/// These libraries warn of each connection that breaks their protocol, so anybody could fill the log. `IRONFIELD_LOG` may name them.
+const QUIET_LIBRARIES: &str = "h2=error,hyper=error,quinn=error,rustls=error";
+
 /// Starts logging to standard error. A thread of its own writes the lines, and drops some rather
 /// than let a blocked pipe stall a turn. Audit lines go past that thread, and are never dropped by it.
 pub fn start_log(format: LogFormat) -> WorkerGuard {
@@ -110,14 +116,17 @@ pub fn start_log(format: LogFormat) -> WorkerGuard {
     // No level of the log switches the audit off, since no order is carried out without it.
     let audit = format!("{AUDIT_TARGET}=info");
     let chosen = std::env::var("IRONFIELD_LOG").ok();
-    let filter = chosen.and_then(|levels| EnvFilter::try_new(format!("{levels},{audit}")).ok());
-    let filter = filter.unwrap_or_else(|| EnvFilter::new("info"));
+    let parse = |levels| EnvFilter::try_new(format!("{QUIET_LIBRARIES},{levels},{audit}")).ok();
+    let filter = chosen.and_then(parse).or_else(|| parse("info".into())).expect("that is valid");
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
+    // At no level may `s3s` log. It quotes whole requests, and the signature that a refused one should have had.
+    let is_safe = filter_fn(|line| !line.target().starts_with("s3s"));
     match format {
         LogFormat::Text => {
-            log.with_ansi(std::io::IsTerminal::is_terminal(&std::io::stderr())).init()
+            let has_colour = std::io::IsTerminal::is_terminal(&std::io::stderr());
+            log.with_ansi(has_colour).finish().with(is_safe).init()
         }
-        LogFormat::Json => log.json().flatten_event(true).init(),
+        LogFormat::Json => log.json().flatten_event(true).finish().with(is_safe).init(),
     }
     guard
 }

@@ -1,6 +1,7 @@
 //! A caller with no key costs a node's API little.
 
 use crate::lab::Lab;
+use ironfield_loadtest::cluster::ChildGuard;
 use ironfield_server_net::Descriptors;
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -50,7 +51,11 @@ fn await_pong(socket: &mut TcpStream) -> bool {
 }
 
 fn most_memory_mib(lab: &mut Lab) -> u64 {
-    let pid = lab.server(1).process.as_ref().unwrap().0.id();
+    most_memory_mib_of(lab.server(1).process.as_ref().unwrap())
+}
+
+pub fn most_memory_mib_of(process: &ChildGuard) -> u64 {
+    let pid = process.0.id();
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
     line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() >> 10
@@ -108,4 +113,19 @@ fn a_link_between_nodes_outlasts_many_cancelled_calls() {
     let mut socket = connect(&lab);
     socket.write_all(&bytes).unwrap();
     assert!(await_pong(&mut socket));
+}
+
+#[test]
+fn files_that_need_no_key_are_sent_at_a_limited_rate() {
+    let lab = Lab::new(false).with_cell("");
+    for path in ["/openapi.json", "/console/core.js"] {
+        let (mut socket, began) = (connect(&lab), Instant::now());
+        let request = format!("GET {path} HTTP/1.1\r\nHost: a\r\n");
+        let requests =
+            format!("{request}\r\n").repeat(200) + &request + "Connection: close\r\n\r\n";
+        socket.write_all(requests.as_bytes()).unwrap();
+        let bytes = std::io::copy(&mut socket, &mut std::io::sink()).unwrap();
+        let per_s = bytes as f64 / began.elapsed().as_secs_f64();
+        assert!(bytes > 100_000 && per_s < 11e6, "{bytes} bytes came at {per_s} a second");
+    }
 }

@@ -147,6 +147,41 @@ fn health_fails_if_a_step_of_a_rotation_has_reached_no_node() {
 }
 
 #[test]
+fn health_fails_until_the_store_has_read_each_step_of_a_rotation() {
+    let lab = Lab::new(true);
+    ironfield_loadtest::cluster::disk::copy(&lab.path("keys"), &lab.path("hosts")).unwrap();
+    let lab = lab.with_cell("--keys hosts");
+    let steps = [("ticket", "add"), ("ticket", "use"), ("ticket", "retire"), ("authority", "add")];
+    for (kind, step) in steps {
+        lab.run_ok(1, &format!("keys rotate hosts {kind} {step}"));
+        lab.await_problem(1, &format!("last answered host(s) 1, 2, 3, its `{kind}` keys were not"));
+        for file in ["ticket.keys", "authority.pem"] {
+            std::fs::copy(lab.path("hosts").join(file), lab.path("keys").join(file)).unwrap();
+        }
+        lab.await_members(1, 3);
+    }
+}
+
+#[test]
+fn the_health_of_all_cells_fails_while_they_have_different_keys() {
+    let (mut lab, _etcd) = crate::retirement::two_cells("");
+    ironfield_loadtest::cluster::disk::copy(&lab.path("keys"), &lab.path("stale")).unwrap();
+    for host in [21, 22, 23] {
+        lab.kill(host);
+        lab.server(host).arguments.extend(["--keys".into(), "stale".into()]);
+        lab.start(host);
+    }
+    lab.run_ok(11, "keys rotate keys matchmaker add");
+    let says = |words: &str| {
+        let cells: serde_json::Value = lab.api(11).try_get("/v1/cells")?;
+        Some(cells.to_string().contains(words))
+    };
+    until("it is seen", || says("`matchmaker` keys are not those of cell 1").filter(|&it| it));
+    std::fs::copy(lab.path("keys/matchmaker.keys"), lab.path("stale/matchmaker.keys")).unwrap();
+    until("it is mended", || says("KeysDiffer").filter(|&it| !it));
+}
+
+#[test]
 fn a_connection_goes_with_its_api_key_unless_it_has_shown_the_next() {
     let lab = Lab::new(false).with_cell("");
     // Returns whether the node answered. `HEAD` has no body to read.

@@ -17,6 +17,8 @@ use std::sync::Barrier;
 use std::thread::scope;
 use std::time::Duration;
 
+mod guards;
+
 const IF_ABSENT: (&str, &str) = ("if-none-match", "*");
 
 struct Answer {
@@ -100,6 +102,25 @@ impl Rig {
             },
             Err(_) => Answer { status: 0, headers: HeaderMap::new(), body: vec![] },
         }
+    }
+
+    /// Sends only the head of a signed request.
+    fn begin(&self, line: &str, headers: &[(&str, &str)], body: &[u8]) -> TcpStream {
+        let (request, mut socket) = (self.signed(line, headers, body), self.connect());
+        let (method, target) = (request.method(), request.uri().path_and_query().unwrap());
+        write!(socket, "{method} {target} HTTP/1.1\r\ncontent-length: {}\r\n", body.len()).unwrap();
+        write!(socket, "host: {}\r\n", self.address).unwrap();
+        for (name, value) in request.headers().iter().filter(|it| it.0 != "host") {
+            write!(socket, "{name}: {}\r\n", value.to_str().unwrap()).unwrap();
+        }
+        socket.write_all(b"\r\n").unwrap();
+        socket
+    }
+
+    fn connect(&self) -> TcpStream {
+        let socket = TcpStream::connect(self.address).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        socket
     }
 
     fn ask(&self, line: &str, headers: &[(&str, &str)], body: &[u8]) -> Answer {
@@ -359,14 +380,8 @@ fn a_second_store_a_lost_client_or_a_kill_in_the_middle_of_a_write_loses_nothing
     let mut rig = Rig::new();
     assert_eq!(rig.put("kept", b"old"), 200);
     let begin_a_write = |rig: &Rig| {
-        let (request, drafts) = (rig.signed("PUT /kept", &[], &[1; 900_000]), rig.drafts());
-        let mut socket = TcpStream::connect(rig.address).unwrap();
-        write!(socket, "PUT /archive/kept HTTP/1.1\r\ncontent-length: 900000\r\n").unwrap();
-        write!(socket, "host: {}\r\n", rig.address).unwrap();
-        for (name, value) in request.headers().iter().filter(|it| it.0 != "host") {
-            write!(socket, "{name}: {}\r\n", value.to_str().unwrap()).unwrap();
-        }
-        socket.write_all(&[b"\r\n", &[1; 600_000][..]].concat()).unwrap();
+        let (drafts, mut socket) = (rig.drafts(), rig.begin("PUT /kept", &[], &[1; 900_000]));
+        socket.write_all(&[1; 600_000]).unwrap();
         until("it has a draft", || (rig.drafts() > drafts).then_some(socket.try_clone().unwrap()))
     };
     drop(begin_a_write(&rig));

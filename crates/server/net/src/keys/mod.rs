@@ -28,7 +28,7 @@ pub use ironfield_transport_tls::trust::Trust;
 pub use issue::{Kind, RotationStep, add_names, rotate};
 pub use node_certificate::NodeCertificate;
 pub(crate) use node_certificate::Proof;
-pub use store_key::{STORE_BUCKET, StoreKey};
+pub use store_key::{STORE_BUCKET, STORE_DIGEST_HEADERS, StoreKey};
 pub use summary::KeysSummary;
 
 use crate::lock;

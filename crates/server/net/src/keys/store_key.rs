@@ -8,6 +8,10 @@ const SECRET_CONTEXT: &str = "Ironfield 2027-01 secret of the store's access key
 /// The bucket that `ironfield store` makes by itself, and that `ironfield://` names.
 pub const STORE_BUCKET: &str = "archive";
 
+/// The kinds of key that `ironfield store` uses, each with the header in which it gives their digest.
+pub const STORE_DIGEST_HEADERS: [(&str, &str); 2] =
+    [("authority", "ironfield-authority-keys"), ("ticket", "ironfield-ticket-keys")];
+
 #[derive(Clone)]
 pub struct StoreKey {
     pub id: String,
