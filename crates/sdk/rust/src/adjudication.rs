@@ -4,6 +4,7 @@
 //! turns decide the game, and nobody can alter those. A backend that plays them learns the truth.
 
 mod absences;
+mod statements;
 mod support;
 mod unlisted;
 
@@ -11,9 +12,8 @@ use crate::Game;
 use absences::Absences;
 use ironfield_protocol::replay::Replay;
 use ironfield_protocol::turn::{EndReason, Event};
-use ironfield_protocol::{
-    Digest, Exit, MatchResult, Outcome, Seat, SeatSet, StateHash, TurnNumber, WonSnapshot,
-};
+use ironfield_protocol::{Digest, Exit, MatchResult, Outcome, Seat, SeatSet, TurnNumber};
+use statements::{Statement, Word};
 use std::collections::{BTreeMap, BTreeSet};
 use support::{Claim, Support};
 
@@ -152,7 +152,7 @@ fn judge<G: Game>(
         .unlisted
         .as_deref()
         .map(|it| unlisted::Check::new(it, replay.turn_count()));
-    let reported = reported_hashes(replay);
+    let reported = statements::by_turn(replay);
     let mut world = G::begin(&replay.header().spec);
     let (mut decided, mut forged_at) = (None, None);
     let (mut spoke, mut mistaken, mut dishonest) = (SeatSet::EMPTY, SeatSet::EMPTY, SeatSet::EMPTY);
@@ -175,13 +175,13 @@ fn judge<G: Game>(
             let is_false = |word| word != truth && Some(word) != saved;
             if turn.events().any(|it| matches!(it, Event::Ending { .. })) {
                 let who = |is_true| {
-                    hashes.iter().filter(move |it| is_false(it.1) != is_true).map(|it| it.0)
+                    hashes.iter().filter(move |it| is_false(it.word) != is_true).map(|it| it.seat)
                 };
                 recovered = SeatSet::from_iter(who(true)) - who(false).collect();
             }
-            for &(seat, word) in hashes {
+            for &Statement { seat, word, made_in } in hashes {
                 let is_lie = is_false(word) && forged_at.is_none();
-                let former = former_occupant(result, seat, turn.number());
+                let former = former_occupant(result, seat, made_in);
                 if is_lie || !is_false(word) {
                     support.note((seat, former), word.claim(), turn.number(), !is_lie);
                 }
@@ -269,77 +269,4 @@ fn judge<G: Game>(
 fn former_occupant(result: &MatchResult, seat: Seat, turn: TurnNumber) -> Option<usize> {
     let successors = result.seats.get(seat.index())?.occupants.get(1..)?;
     successors.iter().position(|next| next.from_turn > Some(turn))
-}
-
-/// What a seat has said of the state after a turn.
-#[derive(Clone, Copy, PartialEq)]
-enum Word {
-    Hash(StateHash),
-    Digest(Digest),
-}
-
-impl Word {
-    fn claim(self) -> Claim {
-        match self {
-            Word::Hash(_) => Claim::Hash,
-            Word::Digest(_) => Claim::Digest,
-        }
-    }
-
-    fn all_of(won: &WonSnapshot) -> impl Iterator<Item = Word> {
-        [Word::Hash(won.hash)].into_iter().chain(won.digest.map(Word::Digest))
-    }
-}
-
-/// The hashes that a replay shows for each turn: those of its divergences and snapshots, and the final
-/// ones. Those that may be of a player whom the result does not list are left out.
-fn reported_hashes(replay: &Replay) -> BTreeMap<TurnNumber, Vec<(Seat, Word)>> {
-    let words = |all: Vec<_>| all.into_iter().map(|(seat, hash)| (seat, Word::Hash(hash)));
-    let (mut reported, mut ending) = (BTreeMap::<_, Vec<_>>::new(), 0);
-    let (mut assignments, mut start) = (BTreeSet::new(), 0);
-    for turn in replay.turns() {
-        for event in turn.events() {
-            match event {
-                // What came before is a recorded log, which other players may have played.
-                Event::Started { .. } => (reported, start) = (BTreeMap::new(), turn.number()),
-                Event::Assigned { seat, .. } => _ = assignments.insert((seat, turn.number())),
-                Event::Diverged(found) => {
-                    reported.entry(found.turn).or_default().extend(words(found.hashes));
-                }
-                Event::Ending { .. } => ending = turn.number(),
-                Event::Ended { hashes } => {
-                    reported.entry(ending).or_default().extend(words(hashes))
-                }
-                _ => {}
-            }
-        }
-    }
-    for won in &replay.remarks().snapshots {
-        let of_each = |word| won.seats.iter().map(move |seat| (seat, word));
-        reported.entry(won.turn).or_default().extend(Word::all_of(won).flat_map(of_each));
-    }
-    let reissues = replay.remarks().reissued_at.iter().map(|&(seat, turns)| {
-        let assigned = assignments.range((seat, 0)..(seat, turns)).next_back();
-        (seat, assigned.map_or(0, |it| it.1)..turns)
-    });
-    // A result lists no occupant who was replaced in a recorded log.
-    let is_listed = |seat: Seat, turn| {
-        let said = replay.result().and_then(|it| it.seats.get(seat.index()));
-        said.is_some_and(|it| it.occupants.iter().any(|it| it.from_turn == Some(turn)))
-    };
-    let recorded = assignments.iter().filter(|&&(seat, turn)| !is_listed(seat, turn));
-    let recorded = recorded.map(|&(seat, turn)| (seat, 0..turn));
-    // A player whom a fork has put in an open seat may report the turns of whoever had it before.
-    let seats = replay.result().into_iter().flat_map(|it| (0..=u8::MAX).map(Seat).zip(&it.seats));
-    let refilled = seats.flat_map(|(seat, said)| {
-        let arrivals = said.occupants.windows(2).filter(|it| it[0].exit != Some(Exit::Substituted));
-        arrivals.filter_map(move |it| Some((seat, it[1].from_turn?)))
-    });
-    let refilled = refilled
-        .filter(|it| it.1 <= start && !assignments.contains(it))
-        .map(|(seat, at)| (seat, 0..at));
-    for (seat, turns) in reissues.chain(recorded).chain(refilled) {
-        reported.range_mut(turns).for_each(|(_, hashes)| hashes.retain(|it| it.0 != seat));
-    }
-    reported
 }

@@ -627,7 +627,7 @@ fn a_seat_that_leaves_after_liars_have_outvoted_it_is_no_quitter() {
 #[test]
 fn a_player_whose_seat_a_fork_refilled_does_not_answer_for_the_newcomer() {
     let (seat, started) = (Seat(1), || Event::Started { present: SeatSet::all(2) });
-    for (about, is_liar) in [(1, false), (2, true)] {
+    for about in [1, 2] {
         let events = [started(), Event::SnapshotDue, started(), lie(seat, about)];
         let mut replay = replay(played(8, &events, &[8]), [None; 2]);
         let mut result = replay.result().unwrap().clone();
@@ -638,6 +638,53 @@ fn a_player_whose_seat_a_fork_refilled_does_not_answer_for_the_newcomer() {
         replay.set_result(Some(result));
         let ruling = rule(&replay).unwrap();
         assert!(!ruling.former_occupants[0].forfeits);
-        assert_eq!(ruling.dishonest.contains(seat), is_liar);
+        assert!(ruling.dishonest.contains(seat));
     }
+}
+
+/// A flag about turn 0, whose true hash is 1.
+fn first_turns_flag(minority: u8, said: &[(u8, u64)]) -> Event {
+    let hashes = said.iter().map(|&(seat, hash)| (Seat(seat), hash.into())).collect();
+    Event::Diverged(Divergence { turn: 0, minority: SeatSet::from_bits(minority), hashes })
+}
+
+/// The forfeits of an undecided match, in which seat 1 is reissued after one turn, and `leaver` goes after these events.
+fn forfeits_after(seats: u8, events: &[Event], leaver: u8) -> SeatSet {
+    let (started, left) =
+        (Event::Started { present: SeatSet::all(seats) }, Event::Left { seat: Seat(leaver) });
+    let mut replay = replay(played(8, &[&[started], events, &[left]].concat(), &[]), [None; 2]);
+    replay.set_remarks(Remarks { reissued_at: vec![(Seat(1), 1)], ..Remarks::default() });
+    undecided(&replay).forfeits
+}
+
+#[test]
+fn a_seat_that_has_outvoted_itself_is_still_a_quitter() {
+    let flag = first_turns_flag(0b10, &[(0, 1), (1, 1), (2, 1), (1, 666)]);
+    assert_eq!(forfeits_after(3, &[flag], 1), SeatSet::from_bits(0b10));
+    let flag = first_turns_flag(0, &[(0, 1), (1, 1), (1, 666)]);
+    assert_eq!(forfeits_after(2, &[flag], 1), SeatSet::from_bits(0b10));
+}
+
+#[test]
+fn a_seat_that_leaves_once_a_lie_has_put_its_game_out_of_sync_is_no_quitter() {
+    let tie = || first_turns_flag(0, &[(0, 1), (1, 666)]);
+    let broken = first_turns_flag(0b10, &[(0, 1), (1, 666), (2, 1)]);
+    let dropped = || Event::Dropped { seat: Seat(2) };
+    for (case, seats, events, has_quit) in [
+        ("a duel", 2, vec![tie()], false),
+        ("a third may break the tie", 3, vec![tie()], true),
+        ("it has", 3, vec![tie(), broken, dropped()], true),
+        ("it has gone", 3, vec![tie(), dropped()], false),
+    ] {
+        assert_eq!(forfeits_after(seats, &events, 0).contains(Seat(0)), has_quit, "{case}");
+    }
+}
+
+/// A fork has none of its parent's reports, so its flags show only what its own players have said.
+#[test]
+fn a_forks_substitute_answers_for_what_it_says_of_the_recorded_turns() {
+    let started = || Event::Started { present: SeatSet::all(2) };
+    let events = [started(), Event::SnapshotDue, started(), lie(Seat(1), 1)];
+    let replay = handed_over(replay(played(8, &events, &[8]), [None; 2]), Exit::Substituted, 2);
+    assert_eq!(rule(&replay).unwrap().dishonest, SeatSet::from_bits(0b10));
 }

@@ -16,7 +16,8 @@ pub(super) struct Absences {
     /// cannot come back, so the match that goes on from that log always goes on without it.
     ///
     /// One that went after a forgery is no quitter either, since its game may have shown the match to be over.
-    /// Nor is one that left after liars had outvoted it, since they can have a host make it leave.
+    /// Nor is one that left after liars had outvoted its true hash or tied with it. Its game was told that it was out of
+    /// sync, and a majority can have a host make it leave.
     /// Nor is a substitute that has not had its time to come.
     pub quitters: SeatSet,
     /// The former occupants who are excused in these ways.
@@ -41,14 +42,18 @@ impl Absences {
         let (mut found, mut replaced) = (Absences::default(), Vec::new());
         let (mut playing, mut gone_at, mut ending) = (SeatSet::EMPTY, BTreeMap::new(), 0);
         let [mut played, mut left, mut left_before_start] = [SeatSet::EMPTY; 3];
-        // The seats that a flag has outvoted though their hash was true, and those that then left.
+        // The seats whose true hash has lost to false ones, and those that then left.
         let [mut outvoted, mut driven_out] = [SeatSet::EMPTY; 2];
+        let mut tie: Option<Tie> = None;
         // The last turn that shows somebody in each seat.
         let mut seen_at: BTreeMap<Seat, TurnNumber> = BTreeMap::new();
         for turn in replay.turns() {
             let now = turn.number();
             seen_at.extend(turn.inputs().map(|input| (input.seat, now)));
             for event in turn.events() {
+                if let Some(Tie { right, .. }) = tie.take_if(|it| it.reporters.covers(playing)) {
+                    outvoted = outvoted | right;
+                }
                 if let Event::Left { seat } = event {
                     left.insert(seat);
                     if (playing & outvoted).contains(seat) {
@@ -61,15 +66,25 @@ impl Absences {
                         let gone: SeatSet = std::mem::take(&mut gone_at).into_keys().collect();
                         (playing, left_before_start) =
                             (present, left_before_start | (gone & (left - driven_out)));
-                        outvoted = SeatSet::EMPTY;
+                        (outvoted, tie) = (SeatSet::EMPTY, None);
                         played = (played & left) | present;
                         replaced.clear();
                         seen_at.extend(present.iter().map(|seat| (seat, now)));
                     }
                     Event::Diverged(flag) => {
                         let truth = true_hashes.get(&flag.turn);
-                        let right = flag.hashes.iter().filter(|it| Some(&it.1) == truth);
-                        outvoted = outvoted | (flag.minority & right.map(|it| it.0).collect());
+                        let [right, wrong] = [true, false].map(|is_true| {
+                            let alike =
+                                flag.hashes.iter().filter(|it| (Some(&it.1) == truth) == is_true);
+                            SeatSet::from_iter(alike.map(|it| it.0))
+                        });
+                        tie.take_if(|it| it.turn == flag.turn);
+                        if flag.minority.is_empty() {
+                            let (turn, reporters) = (flag.turn, right | wrong);
+                            tie = Some(Tie { turn, right: right - wrong, reporters });
+                        } else if !flag.minority.covers(wrong) {
+                            outvoted = outvoted | (flag.minority & right);
+                        }
                     }
                     Event::Joined { seat } => {
                         playing.insert(seat);
@@ -93,6 +108,7 @@ impl Absences {
                                 replaced.extend(gone.map(|gone| (gone, (seat, at))));
                             }
                         }
+                        tie.iter_mut().for_each(|it| it.right.remove(seat));
                         for seats in [
                             &mut played,
                             &mut left,
@@ -136,6 +152,14 @@ impl Absences {
         }
         Absences { left_unplayed: left - played, ..found }
     }
+}
+
+/// A flag that shows no majority. It is final once no seat in play has yet to report.
+struct Tie {
+    turn: TurnNumber,
+    /// The seats that gave only the true hash.
+    right: SeatSet,
+    reporters: SeatSet,
 }
 
 /// Those who had the seat before it was assigned in `turn`.
