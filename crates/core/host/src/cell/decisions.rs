@@ -55,6 +55,10 @@ impl Decisions {
         self.loss_dates.contains_key(&host)
     }
 
+    pub fn ever_lost(&self) -> impl Iterator<Item = NodeId> {
+        self.loss_dates.keys().copied()
+    }
+
     /// Withdraws an accepted loss when the host is heard again. The host may save turns again, so
     /// groups must wait for it like any other. It stays given up.
     pub fn on_heard(&mut self, host: NodeId) {

@@ -14,6 +14,7 @@ use crate::storage::doubt::Loss;
 use crate::wire::PeerMessage;
 use ironfield_protocol::{FoundingId, GroupId, NodeId};
 use rustc_hash::FxBuildHasher;
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
@@ -90,16 +91,24 @@ impl Host {
         })
     }
 
-    /// Whether a key group may have been erased. That takes two disks, since every key is on two.
-    fn may_have_been_erased(&self) -> bool {
+    fn disks_in_doubt(&self) -> impl Iterator<Item = NodeId> {
         let cell = &self.cx.cell;
         let in_doubt = cell.hosts().filter(|(_, peer)| peer.status.may_lack_groups);
-        in_doubt.filter(|&(host, _)| cell.may_have_held_groups(host)).count() >= 2
+        in_doubt.map(|(host, _)| host).filter(|&host| cell.may_have_held_groups(host))
     }
 
-    /// Whether replacing the key group takes an `init`. To seal it was an operator's word already.
+    /// Whether a group may have been erased. That takes two disks, since all that it saved is on two.
+    fn may_have_been_erased(&self) -> bool {
+        self.disks_in_doubt().count() >= 2
+    }
+
+    /// Whether replacing the key group takes an `init`, since it may have had keys on two disks that are erased or lost.
+    /// To seal it was an operator's word already.
     fn is_worth_waiting_for(&self) -> bool {
-        self.may_have_been_erased() && !self.is_key_group_sealed()
+        let Register { key_group, decisions, .. } = &self.cx.cell.register;
+        let lost = decisions.ever_lost().filter(|_| key_group.is_some());
+        BTreeSet::from_iter(self.disks_in_doubt().chain(lost)).len() >= 2
+            && !self.is_key_group_sealed()
     }
 
     fn is_key_group_sealed(&self) -> bool {

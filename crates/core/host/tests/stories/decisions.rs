@@ -114,6 +114,8 @@ fn no_second_directory_is_founded_when_its_hosts_are_the_last_to_boot() {
         cell.call(early[0], Call::AcceptLoss(host)).unwrap();
     }
     cell.run_ms(8000);
+    assert_eq!(cell.call(early[0], Call::Init), Ok(Reply::Done));
+    cell.run_ms(1000);
     assert!(early.iter().all(|&host| cell.overview(host).ready));
 }
 

@@ -323,3 +323,23 @@ fn a_host_that_is_being_decommissioned_founds_the_key_group_on_the_others() {
     }
     assert!(claim(&mut cell, &hosts, 1).is_some());
 }
+
+#[test]
+fn a_key_group_whose_hosts_are_all_lost_is_replaced_only_by_an_init() {
+    let mut cell = Cell::new(7);
+    cell.run_ms(5000);
+    let all = Vec::from_iter((1..=7).map(NodeId));
+    assert!(claim(&mut cell, &all, 1).is_some());
+    let (staying, holders): (Vec<_>, Vec<_>) =
+        all.iter().partition(|&&it| cell.overview(it).groups.is_empty());
+    holders.iter().for_each(|&it| cell.stop(it));
+    cell.run_ms(2000);
+    holders.iter().for_each(|&it| drop(cell.call(staying[0], Call::AcceptLoss(it)).unwrap()));
+    cell.run_ms(30_000);
+    assert_eq!(claim(&mut cell, &staying, 2), None);
+    assert!(cell.overview(staying[0]).awaits_init);
+
+    assert_eq!(cell.call(staying[0], Call::Init), Ok(Reply::Done));
+    cell.run_ms(5000);
+    assert!(claim(&mut cell, &staying, 3).is_some());
+}

@@ -63,12 +63,13 @@ fn a_late_proposal_replaces_no_key_group_that_is_in_use() {
         cell.run_ms(2000);
         holders.iter().for_each(|&host| _ = cell.call(proposer, Call::AcceptLoss(host)).unwrap());
         cell.run_ms(3000);
-        while !cell.has_proposal(proposer) {
-            cell.run_ms(1);
-        }
         cell.cut_off.insert(proposer);
+        cell.call(proposer, Call::Init).unwrap();
+        assert!(cell.has_proposal(proposer));
         cell.run_ms(2000);
         cell.call(rest[0], Call::AcceptLoss(proposer)).unwrap();
+        cell.run_ms(2000);
+        cell.call(rest[0], Call::Init).unwrap();
         cell.run_ms(10_000);
         let first = claim(&mut cell, rest, 1);
         assert!(first.is_some());
