@@ -165,8 +165,12 @@ impl Host {
         let leaving = destroyed().filter(|&it| !departures.is_removed(it));
         let partners = |host| {
             let may_share = |&(other, _): &(NodeId, Incarnation)| {
-                let have_parted = departures.have_parted(host, other, ages)
-                    && (self.cx.cell.register.rifts.is_between(host, other) || !self.has_rifts());
+                // Without a rift, two that are both out of sight may have met again.
+                let stay_apart = match self.has_rifts() {
+                    true => self.cx.cell.register.rifts.is_between(host, other),
+                    false => !self.cx.cell.is_silent(self.cx.now, other),
+                };
+                let have_parted = departures.have_parted(host, other, ages) && stay_apart;
                 other != host && !departures.has_left_nothing(other) && !have_parted
             };
             (host, incarnations.iter().filter(may_share).map(|(other, _)| other).collect())

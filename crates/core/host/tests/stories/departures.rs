@@ -377,3 +377,15 @@ fn a_host_is_not_removed_while_two_silent_ones_may_have_given_it_a_group() {
     cell.run_ms(40_000);
     assert_eq!(remove(&mut cell, host, &staying), Err(Obstacle::Silent(vec![a, b])));
 }
+
+#[test]
+fn in_format_3_hosts_that_were_cut_off_in_turn_block_each_others_removal() {
+    let mut cell = Cell::configured(5, |it| it.format_max = ironfield_protocol::format::Format(3));
+    cell.run_ms(5000);
+    let apart = [4, 5].map(NodeId);
+    let staying = cut_off_in_turn(&mut cell, apart);
+    cell.run_ms(2000);
+    assert!(makes_a_match(&mut cell, apart[0]));
+    assert_eq!(remove(&mut cell, apart[0], &staying), Err(Obstacle::Silent(vec![apart[1]])));
+    assert_eq!(remove(&mut cell, apart[1], &staying), Err(Obstacle::Silent(vec![apart[0]])));
+}
