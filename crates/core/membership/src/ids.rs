@@ -52,12 +52,19 @@ impl Ids {
     }
 
     /// The number to claim next, unless every id is a member's or is reserved.
-    pub fn next(self, claims: &[Claim], members: &[NodeId]) -> Option<u64> {
+    ///
+    /// The sequence begins again in a new store. So its first round also leaves out the ids of `former` members.
+    pub fn next(self, claims: &[Claim], members: &[NodeId], former: &[NodeId]) -> Option<u64> {
         let last = claims.iter().map(|it| it.number).max().unwrap_or(0);
         let is_reserved =
             |id| claims.iter().any(|it| self.of(it.number) == id && it.age < RESERVED_FOR);
-        let is_free = |id| !members.contains(&id) && !is_reserved(id);
-        (1..=self.count).filter_map(|step| last.checked_add(step)).find(|&it| is_free(self.of(it)))
+        let is_free = |&number: &u64| {
+            let id = self.of(number);
+            !members.contains(&id)
+                && !is_reserved(id)
+                && (number > self.count || !former.contains(&id))
+        };
+        (1..=2 * self.count).filter_map(|step| last.checked_add(step)).find(is_free)
     }
 
     /// Whether a claim is so far behind the `latest` that it may be deleted.
@@ -75,14 +82,22 @@ mod tests {
     fn an_id_is_given_again_only_when_no_member_has_it_and_its_reservation_is_over() {
         let (ids, mut claims) = (Ids::new(CellId(3), Kind::Host), Vec::new());
         let members = [NodeId(1_003_001), NodeId(1_003_050)];
-        while let Some(number) = ids.next(&claims, &members) {
+        while let Some(number) = ids.next(&claims, &members, &[]) {
             claims.push(Claim { number, age: Duration::ZERO });
         }
         let given = BTreeSet::from_iter(claims.iter().map(|it| ids.of(it.number)));
         assert_eq!((claims.len(), given.len()), (98, 98));
         assert!(members.iter().all(|it| !given.contains(it)));
         claims[5].age = RESERVED_FOR;
-        assert_eq!(ids.next(&claims, &members), Some(claims[5].number + 100));
+        assert_eq!(ids.next(&claims, &members, &[]), Some(claims[5].number + 100));
+    }
+
+    #[test]
+    fn a_new_store_gives_a_former_members_id_only_when_no_other_is_left() {
+        let ids = Ids::new(CellId(0), Kind::Host);
+        let former = Vec::from_iter((1..=100).map(|number| ids.of(number)));
+        assert_eq!(ids.next(&[], &[], &former[..7]), Some(8));
+        assert_eq!(ids.next(&[], &former[..2], &former).map(|it| ids.of(it)), Some(former[2]));
     }
 
     #[test]

@@ -28,8 +28,9 @@ impl Rpc for Join {
         let retention = node.host()?.archive.retention_to_inherit().await.map_err(failed)?;
         let retention_ms = retention.map(|it| it.as_millis() as u64);
         let kind = if self.is_host { Kind::Host } else { Kind::Gateway };
-        let id = node.host()?.archive.store().claim_id(kind, &members).await.map_err(failed)?;
-        let id = id.ok_or_else(|| {
+        let former = Vec::from_iter(node.membership.view().entries().map(|it| it.info.id));
+        let id = node.host()?.archive.store().claim_id(kind, &members, &former).await;
+        let id = id.map_err(failed)?.ok_or_else(|| {
             nothing_changed(
                 "each of the cell's ids is in use, or was given out in the last ten minutes",
             )

@@ -14,13 +14,18 @@ const TRIES_MAX: usize = 16;
 
 impl Store {
     /// Returns an id that none of the `members` has, and that no other call returns. It is `None` if none is left.
-    pub async fn claim_id(&self, kind: Kind, members: &[NodeId]) -> Result<Option<NodeId>> {
+    pub async fn claim_id(
+        &self,
+        kind: Kind,
+        members: &[NodeId],
+        former: &[NodeId],
+    ) -> Result<Option<NodeId>> {
         self.ensure_is_confirmed()?;
         let (ids, folder) = (Ids::new(self.cell, kind), layout::id_claims_path(self.cell, kind));
         let mut tries = 0;
         loop {
             let claims = self.claims(&folder).await?;
-            let Some(number) = ids.next(&claims, members) else { return Ok(None) };
+            let Some(number) = ids.next(&claims, members, former) else { return Ok(None) };
             let (path, empty) = (format!("{folder}/{number}").into(), Blob::Memory(Bytes::new()));
             match self.bucket()?.create(&path, empty).await {
                 Err(_) if tries < TRIES_MAX => tries += 1,
