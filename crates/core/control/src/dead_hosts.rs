@@ -4,14 +4,15 @@
 //! word of the cloud that a machine is destroyed.
 
 use crate::health::evidence::Evidence;
+use crate::health::groups::Group;
 use crate::health::report::NodeReport;
 use crate::removal::Inquiry;
-use ironfield_core_host::{Health, HostView, Overview, listed};
+use ironfield_core_host::{Health, HostView, Overview, listed, majority_of};
 use ironfield_core_membership::machines::apart_in_a_trial;
 use ironfield_core_membership::view::HOSTS_MIN;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{GroupId, NodeId};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// How long a host may be silent before it is removed, by default. A server's reboot can take ten minutes.
@@ -88,16 +89,19 @@ impl Evidence {
         members.chain(known).filter(|&host| self.cores().all(|it| it.0 != host)).collect()
     }
 
-    /// Says why the machine of node `id` cannot be taken for destroyed, if it cannot.
-    pub fn disbelief(&self, id: NodeId) -> Option<Disbelief> {
+    /// Node `id`, and the others on its machine.
+    pub fn on_machine_of(&self, id: NodeId) -> Vec<NodeId> {
         let nodes =
             apart_in_a_trial(self.reports.iter().map(|it| it.status.info.clone()).collect());
         let machine = nodes.iter().find(|it| it.id == id).map(|it| &it.machine);
         let neighbours =
             nodes.iter().filter(|it| Some(&it.machine) == machine.filter(|it| !it.is_empty()));
-        if let Some(running) =
-            [id].into_iter().chain(neighbours.map(|it| it.id)).find(|&it| self.is_heard(it))
-        {
+        [id].into_iter().chain(neighbours.map(|it| it.id)).collect()
+    }
+
+    /// Says why the machine of node `id` cannot be taken for destroyed, if it cannot.
+    pub fn disbelief(&self, id: NodeId) -> Option<Disbelief> {
+        if let Some(running) = self.on_machine_of(id).into_iter().find(|&it| self.is_heard(it)) {
             return Some(Disbelief::Refused(format!(
                 "the machine of node {id} is not destroyed: node {running} is running on it"
             )));
@@ -118,34 +122,29 @@ impl Evidence {
         (!unasked.is_empty()).then_some(Disbelief::Unasked(unasked))
     }
 
-    /// The groups to seal, each with its latest term. They have stopped, and most of their disks are gone for good.
+    /// The groups to seal, each with its latest term. They have stopped, and most of their disks are destroyed.
     ///
-    /// One destroyed disk beside a blank or an old one is not enough, since the right one may yet be found. And a
-    /// host that is merely silent may have the group's true members, so it is waited for.
+    /// One destroyed disk beside a blank or an old one is not enough, since the right one may yet be found. Any other
+    /// absent host may have the group's true members, so it is waited for, even if its loss is accepted.
     pub fn groups_to_seal(&self) -> Vec<(GroupId, u64)> {
         let says = |host, list: fn(&Overview) -> &Vec<NodeId>| {
             self.cores().any(|(_, core)| list(core).contains(&host))
         };
         let is_destroyed = |host| says(host, |it| &it.departures.destroyed) && !self.is_heard(host);
-        let is_gone = |host| {
-            is_destroyed(host) || !self.is_heard(host) && self.views_of(host).any(|it| it.lost)
-        };
-        if !self
-            .absent_hosts()
-            .into_iter()
-            .all(|it| is_gone(it) || says(it, |it| &it.departures.removed))
-        {
+        let is_gone = |host| is_destroyed(host) || says(host, |it| &it.departures.removed);
+        if !self.absent_hosts().into_iter().all(is_gone) {
             return Vec::new();
         }
-        let stopped = self.groups().into_iter().filter(|it| it.stopped.is_some());
-        let terms = BTreeMap::from_iter(stopped.map(|it| (it.id, it.term)));
-        let views = self.cores().flat_map(|(_, core)| &core.groups).filter(|view| {
-            let voters = view.replicas.iter().copied().filter(|it| !view.learners.contains(it));
-            let gone = Vec::from_iter(voters.filter(|&it| is_gone(it)));
-            view.log_lost && gone.len() >= 2 && gone.into_iter().any(is_destroyed)
+        let is_doomed = |voters: Vec<NodeId>| {
+            let destroyed = voters.iter().filter(|&&it| is_destroyed(it)).count();
+            destroyed >= 2 && voters.len() - destroyed < majority_of(voters.len())
+        };
+        let stopped = Group::all(self).filter(|it| it.has_stopped());
+        let doomed = stopped.filter(|it| {
+            let mut lists = it.possible_voters().peekable();
+            lists.peek().is_some() && lists.all(is_doomed)
         });
-        let doomed = BTreeSet::from_iter(views.map(|it| it.id));
-        terms.into_iter().filter(|it| doomed.contains(&it.0)).collect()
+        doomed.map(|it| it.status()).map(|it| (it.id, it.term)).collect()
     }
 }
 
@@ -161,5 +160,51 @@ impl std::fmt::Display for Disbelief {
                 )
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::health::tests::{core, group, sound_cell};
+    use ironfield_core_host::Role;
+
+    /// Only host 1 answers. It says that the group has stopped, and that the losses of these hosts are accepted.
+    fn alone(lost: &[u32], destroyed: &[u32]) -> Evidence {
+        let mut cell = sound_cell();
+        cell.reports.truncate(1);
+        let own = core(&mut cell, 1);
+        let other = HostView { heard: false, lost: true, ..own.hosts[0].clone() };
+        own.hosts.truncate(1);
+        own.hosts.extend(lost.iter().map(|&it| HostView { id: NodeId(it), ..other.clone() }));
+        own.departures.destroyed = destroyed.iter().copied().map(NodeId).collect();
+        (group(&mut cell, 1).role, group(&mut cell, 1).log_lost) = (Role::Recovering, true);
+        cell
+    }
+
+    #[test]
+    fn an_accepted_loss_does_not_count_as_a_second_destroyed_disk() {
+        assert_eq!(alone(&[2, 3], &[2, 3]).groups_to_seal().len(), 1);
+        assert_eq!(alone(&[2, 3], &[2]).groups_to_seal(), []);
+    }
+
+    #[test]
+    fn nothing_is_sealed_while_hosts_that_are_only_taken_for_lost_may_have_the_true_voters() {
+        assert_eq!(alone(&[2, 3, 4, 5], &[2, 3, 4, 5]).groups_to_seal().len(), 1);
+        assert_eq!(alone(&[2, 3, 4, 5], &[2, 3]).groups_to_seal(), []);
+    }
+
+    /// A host of version 0.4 says that a group has stopped without a survey.
+    #[test]
+    fn nothing_is_sealed_while_any_replica_names_voters_of_which_most_remain() {
+        let mut cell = alone(&[2, 3], &[2, 3]);
+        for id in [4, 5] {
+            cell.reports.push(cell.reports[0].clone());
+            let at = cell.reports.len();
+            cell.reports[at - 1].status.info.id = NodeId(id);
+            let view = group(&mut cell, at);
+            (view.log_lost, view.replicas) = (false, [2, 4, 5].map(NodeId).into());
+        }
+        assert_eq!(cell.groups_to_seal(), []);
     }
 }

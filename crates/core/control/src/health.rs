@@ -10,7 +10,7 @@ pub mod archiving;
 mod checks;
 mod damage;
 pub mod evidence;
-mod groups;
+pub(crate) mod groups;
 pub mod keys;
 pub mod nodes;
 pub mod places;
@@ -20,5 +20,5 @@ mod records;
 pub mod report;
 mod storage;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod zones;

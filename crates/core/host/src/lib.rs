@@ -61,6 +61,7 @@ pub use ironfield_core_room::ScanResult;
 pub use ironfield_core_room::{
     Announcement, Evidence, EvidenceId, EvidenceKind, Order, OrderError, Vacancy, heritable,
 };
+pub use raft::members::majority_of;
 pub use storage::late_reports_job::{LateReportsError, LateReportsJob};
 pub use storage::notes::{Marker, Stamp};
 pub use storage::restored::Restored;

@@ -25,6 +25,7 @@ use crate::cell::sealed_holdings::{Prefix, SealedHolding};
 use crate::context::Context;
 use crate::ids::SegmentId;
 use crate::raft::log::{Image, Log};
+use crate::raft::members::Members;
 use crate::raft::position::Position;
 use crate::recovery::answer::{Answer, Holding};
 use crate::recovery::caveats::Caveats;
@@ -118,6 +119,8 @@ pub struct Recovery {
     caveats: Caveats,
     /// Whether this host is no member of the best log that a complete survey has approved.
     is_left_out: bool,
+    /// The members of the best log, if the latest survey was complete, and found that the group cannot go on.
+    stopped: Option<Members>,
     step: Step,
     /// What each host has last said that it holds, in case the group is sealed.
     holdings_heard: BTreeMap<NodeId, SealedHolding>,
@@ -191,6 +194,7 @@ impl Recovery {
             only_fell_behind: false,
             caveats: Caveats::default(),
             is_left_out: false,
+            stopped: None,
             step: Step::asking(cx.now),
             holdings_heard: BTreeMap::new(),
             waiting_for: BTreeSet::new(),
@@ -244,6 +248,11 @@ impl Recovery {
 
     pub fn repair(&self) -> &Repair {
         &self.repair
+    }
+
+    /// The group's members, if it has stopped: a part of its log may be on no disk, or most of its voters are lost.
+    pub fn stopped(&self) -> Option<&Members> {
+        self.stopped.as_ref()
     }
 
     /// Whether it only waits to be dismissed, and so will never apply its log.
@@ -419,6 +428,8 @@ impl Recovery {
         if cx.now >= *next_refresh {
             *next_refresh = cx.now + REFRESH_EVERY;
             hosts.extend(answers.keys());
+            // The host that keeps this survey waiting may have what the last one missed.
+            self.stopped = None;
         }
         for host in hosts {
             cx.out.group(host, self.group, GroupMessage::Query { nonce: self.nonce });
@@ -439,12 +450,25 @@ impl Recovery {
     /// takes the next step of its repair.
     fn is_repaired(&mut self, survey: &Survey, cx: &mut Context) -> bool {
         if survey.has_found_nothing() {
+            self.stopped = None;
             return true;
         }
         self.term = self.term.max(survey.highest_term());
         let own = self.log.as_ref().filter(|_| survey.holdings().any(|(host, _)| host == cx.me()));
         let (group, nonce) = (self.group, self.copy_nonce);
-        match self.repair.judge(&Findings { group, nonce, survey, own }, cx) {
+        let best = survey.best().and_then(|best| survey.answers[&best.holder].holding.as_ref());
+        let has_lost_most = best
+            .is_some_and(|it| cx.cell.has_lost_most_of([&it.members.voters, &it.committed_voters]));
+        // Only the pieces of damaged logs could make a log with other voters.
+        let verdict = match has_lost_most && survey.answers.values().all(|it| it.damage.is_none()) {
+            true => Verdict::Proceed,
+            false => self.repair.judge(&Findings { group, nonce, survey, own }, cx),
+        };
+        let lacks_voters = has_lost_most && matches!(verdict, Verdict::Proceed);
+        self.stopped = (self.repair.is_blocked() || lacks_voters)
+            .then(|| best.map(|it| it.members.clone()).unwrap_or_default());
+        match verdict {
+            Verdict::Proceed if lacks_voters => self.ask_again(cx.now + REFRESH_EVERY, cx),
             Verdict::Proceed => return true,
             Verdict::Wait => {}
             // A log that this host assembled would be refused like its own, so that is left to the others.

@@ -15,12 +15,12 @@ const CURRENT_VOTERS_MIN: usize = 3;
 const ELECTIONS_IN_A_LOOP: u32 = 3;
 
 /// What the hosts that hold one group say of it. There is at least one view.
-struct Group<'a> {
+pub(crate) struct Group<'a> {
     views: BTreeMap<NodeId, &'a GroupView>,
 }
 
 impl<'a> Group<'a> {
-    fn all(evidence: &'a Evidence) -> impl Iterator<Item = Group<'a>> {
+    pub(crate) fn all(evidence: &'a Evidence) -> impl Iterator<Item = Group<'a>> {
         let mut groups: BTreeMap<GroupId, BTreeMap<_, _>> = BTreeMap::new();
         for (host, core) in evidence.cores() {
             for view in &core.groups {
@@ -48,7 +48,7 @@ impl<'a> Group<'a> {
 
     /// A replica is current if it says that it takes part in the latest term, and the leader says
     /// that it keeps up. Either word alone may be from before a restart of the other.
-    fn is_current(&self, host: NodeId) -> bool {
+    pub(crate) fn is_current(&self, host: NodeId) -> bool {
         let (_, newest) = self.newest();
         let takes_part =
             |view: &&GroupView| view.role != Role::Recovering && view.term == newest.term;
@@ -57,9 +57,17 @@ impl<'a> Group<'a> {
     }
 
     /// A learner is left out, since a whole group has one while a replica moves to even out the load.
-    fn voters(&self) -> Vec<NodeId> {
-        let (_, newest) = self.newest();
-        newest.replicas.iter().copied().filter(|it| !newest.learners.contains(it)).collect()
+    pub(crate) fn voters(&self) -> Vec<NodeId> {
+        voters_in(self.newest().1)
+    }
+
+    /// The voters by each view that names any. If every host has answered, the true ones are among them.
+    pub(crate) fn possible_voters(&self) -> impl Iterator<Item = Vec<NodeId>> {
+        self.views.values().map(|view| voters_in(view)).filter(|it| !it.is_empty())
+    }
+
+    pub(crate) fn has_stopped(&self) -> bool {
+        self.views.values().any(|view| view.log_lost) && self.leader().is_none()
     }
 
     fn has_enough_current_voters(&self) -> bool {
@@ -69,13 +77,12 @@ impl<'a> Group<'a> {
 
     /// The matches that any replica knows, if the group has stopped.
     fn stopped_matches(&self) -> Option<Vec<MatchId>> {
-        let views = self.views.values();
-        let matches = BTreeSet::from_iter(views.clone().flat_map(|view| &view.stopped_matches));
-        let has_stopped = views.clone().any(|view| view.log_lost) && self.leader().is_none();
-        has_stopped.then(|| matches.into_iter().copied().collect())
+        let matches =
+            BTreeSet::from_iter(self.views.values().flat_map(|view| &view.stopped_matches));
+        self.has_stopped().then(|| matches.into_iter().copied().collect())
     }
 
-    fn status(&self) -> GroupStatus {
+    pub(crate) fn status(&self) -> GroupStatus {
         let ((_, newest), leader) = (self.newest(), self.leader());
         let recovering = self.views.values().filter(|view| view.role == Role::Recovering);
         let waiting_for: BTreeSet<_> = match leader {
@@ -95,6 +102,10 @@ impl<'a> Group<'a> {
             stopped: self.stopped_matches(),
         }
     }
+}
+
+fn voters_in(view: &GroupView) -> Vec<NodeId> {
+    view.replicas.iter().copied().filter(|it| !view.learners.contains(it)).collect()
 }
 
 impl Evidence {

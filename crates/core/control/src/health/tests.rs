@@ -15,7 +15,7 @@ use ironfield_protocol::{NodeId, NodeInfo};
 const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
 /// Three hosts that share one group, which host 1 leads.
-fn sound_cell() -> Evidence {
+pub(crate) fn sound_cell() -> Evidence {
     let host_view = |id| HostView {
         silent_for: Default::default(),
         is_stranger: false,
@@ -94,11 +94,11 @@ fn sound_cell() -> Evidence {
     Evidence { reports: HOSTS.map(report).into() }
 }
 
-fn core(evidence: &mut Evidence, host: usize) -> &mut Overview {
+pub(crate) fn core(evidence: &mut Evidence, host: usize) -> &mut Overview {
     evidence.reports[host - 1].core.as_mut().unwrap()
 }
 
-fn group(evidence: &mut Evidence, host: usize) -> &mut GroupView {
+pub(crate) fn group(evidence: &mut Evidence, host: usize) -> &mut GroupView {
     &mut core(evidence, host).groups[0]
 }
 

@@ -397,7 +397,8 @@ pub struct GroupView {
     pub commits: bool,
     /// Elections that this replica won within [`RECENT_ELECTIONS`]. Handovers are not counted.
     pub recent_elections: u32,
-    /// Whether the group has stopped: a part of its log may be on no disk, or most of its voters are lost.
+    /// Whether a complete survey has found that the group has stopped: a part of its log may be on no disk, or most
+    /// of its voters are lost. If this replica has a log, `replicas` are then those of the best one.
     pub log_lost: bool,
     /// If it has no leader, the matches that this replica knows.
     #[serde(default, with = "OptionalSince::<2>")]

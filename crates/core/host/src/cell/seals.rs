@@ -5,7 +5,7 @@
 
 use crate::cell::{ANNOUNCED_WITHIN, Cell};
 use crate::raft::log::Log;
-use crate::raft::members::REPLICAS;
+use crate::raft::members::{REPLICAS, majority_of};
 use ironfield_protocol::upstream::SEALED_TERM;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use std::time::Duration;
@@ -28,9 +28,10 @@ impl Cell {
         others.chain(members.all()).collect()
     }
 
-    /// Whether the voters that are not lost are too few ever to elect a leader.
-    pub fn has_lost_most_of(&self, voters: &[NodeId]) -> bool {
-        voters.iter().filter(|&&voter| !self.is_lost(voter)).count() <= voters.len() / 2
+    /// Whether the voters that are not lost are too few ever to elect a leader, in any of the lists that a log may need.
+    pub fn has_lost_most_of(&self, lists: [&[NodeId]; 2]) -> bool {
+        let remaining = |voters: &[NodeId]| voters.iter().filter(|&&it| !self.is_lost(it)).count();
+        lists.into_iter().any(|voters| remaining(voters) < majority_of(voters.len()))
     }
 
     /// Whether every host that is not lost has been heard for this long.

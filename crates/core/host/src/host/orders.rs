@@ -82,6 +82,7 @@ impl Host {
             cell.fence(host);
             cell.revoke_admissions();
             self.note_lost_disks();
+            self.replicas.survey_stranded(&mut self.cx);
         }
         Ok(())
     }

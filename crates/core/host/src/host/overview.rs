@@ -159,7 +159,8 @@ impl Host {
 }
 
 fn recovering_view(id: GroupId, recovery: &Recovery, counts: &mut LoggedMatches) -> GroupView {
-    let members = recovery.log().map(Log::possible_members).unwrap_or_default();
+    let members = |log: &Log| recovery.stopped().cloned().unwrap_or_else(|| log.possible_members());
+    let members = recovery.log().map(members).unwrap_or_default();
     GroupView {
         id,
         role: Role::Recovering,

@@ -53,6 +53,7 @@ impl Host {
         self.review_doubt();
         self.share_doubt();
         self.settle_disk_changes();
+        self.replicas.survey_stranded(&mut self.cx);
         self.cx.cell.close_rifts(now);
         self.ask_witness();
         let needed = self.cx.wal.notes.oldest_incarnation_needed();

@@ -80,22 +80,10 @@ impl Replica {
         logged.max(running).max(self.damage().map_or(0, |damage| damage.extent.term))
     }
 
-    /// Whether its group stands still until a disk returns or an operator seals it: a part of the log may be
-    /// on no disk, or most voters are lost. A replica that has been left behind may only think so.
+    /// Whether a complete survey has found that its group stands still until a disk returns or an operator seals it.
     pub fn has_stopped(&self, id: GroupId, cx: &Context) -> bool {
-        let has_lost_most = |log: &Log| {
-            let voters = [log.possible_members().voters, log.committed_voters()];
-            voters.iter().any(|voters| cx.cell.has_lost_most_of(voters))
-        };
-        let is_stuck = match self {
-            Replica::Recovering(recovery) => recovery.repair().is_blocked(),
-            Replica::Active(group) => {
-                cx.cell.register.decisions.is_any_host_lost()
-                    && has_lost_most(group.consensus.log())
-            }
-            Replica::Sealed(_) => false,
-        };
-        is_stuck && cx.cell.announcement(cx.now, id).is_none()
+        matches!(self, Replica::Recovering(recovery) if recovery.stopped().is_some())
+            && cx.cell.announcement(cx.now, id).is_none()
     }
 
     pub fn active(&self) -> Option<&Group> {
@@ -136,6 +124,25 @@ impl Replicas {
         cx.transfers.release(id);
         let recovery = Recovery::new(id, replica.log().cloned(), replica.damage().cloned(), cx);
         self.insert(id, Replica::Recovering(recovery));
+    }
+
+    /// Has each active replica survey again if its own log says that most of its voters are lost. It may have been replaced
+    /// long ago, so only the other hosts' logs can show whether its group has stopped.
+    pub fn survey_stranded(&mut self, cx: &mut Context) {
+        if !cx.cell.register.decisions.is_any_host_lost() {
+            return;
+        }
+        let is_stranded = |&(id, replica): &(GroupId, &Replica)| {
+            let log = replica.active().map(|group| group.consensus.log());
+            let log = log.filter(|_| cx.cell.announcement(cx.now, id).is_none());
+            log.is_some_and(|log| {
+                cx.cell.has_lost_most_of([&log.possible_members().voters, &log.committed_voters()])
+            })
+        };
+        for id in Vec::from_iter(self.iter().filter(is_stranded).map(|(id, _)| id)) {
+            cov_mark::hit!(stranded_replica_surveys_again);
+            self.recover_again(id, cx);
+        }
     }
 
     /// Like `recover_again`, for a replica whose log may have come further than its disk shows.

@@ -10,6 +10,11 @@ use std::collections::BTreeMap;
 /// The number of voters that a group normally has.
 pub const REPLICAS: usize = 3;
 
+/// How many of so many voters it takes to elect a leader, or to save an entry.
+pub const fn majority_of(voters: usize) -> usize {
+    voters / 2 + 1
+}
+
 /// The hosts that hold replicas of one group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Members {
@@ -78,7 +83,7 @@ impl Members {
     }
 
     pub fn majority(&self) -> usize {
-        self.voters.len() / 2 + 1
+        majority_of(self.voters.len())
     }
 
     /// Makes the change that the entry `at` holds.

@@ -38,6 +38,7 @@ mod sizes;
 mod slow_apply;
 mod slow_copies;
 mod standing;
+mod stopping;
 mod timelines;
 mod unanimity;
 mod untraced;

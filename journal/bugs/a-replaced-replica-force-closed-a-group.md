@@ -1,0 +1,30 @@
+# A replaced replica force-closed a group that had two intact disks
+
+**Found by:** an independent test of how a cell heals.
+
+## How it showed
+
+Host 3 was cut off and replaced, and then host 1 died and was replaced, so the groups were on 2, 4 and 5. Host 2 died, host 3 returned, and machines 1 and 2 were truthfully reported as destroyed. All 12 matches were aborted, although hosts 4 and 5 had every turn.
+
+## Cause
+
+An active replica said that its group had stopped if its own log named two lost voters. Host 3's log was long out of date. The automatic force-close believed any one such view, and so did `accept-damage`.
+
+## Fix
+
+Only a complete survey says that a group has stopped. An active replica whose log names too few remaining voters leaves Raft and surveys again, and a stopped replica reports the voters of the best log. The verdict is withdrawn while a later survey waits for a host.
+
+The automatic force-close needs most voters destroyed in *every* view of the group. That also holds off a host of 0.4, which still guesses.
+
+Two things went wrong on the way:
+
+- With four voters and two lost, no committed entry is missing, so the survey would have let the replica go on, and it would have surveyed again for ever. So the survey also asks whether the best log's voters can ever make a majority.
+- The first version searched the other disks for pieces before it gave its verdict. An `accept-damage` straight after `accept-loss` was then refused. The search is now left out when no host that answered has any damage.
+
+## What it costs
+
+A group that has lost two disks can be force-closed only once every other host has answered or been accepted as lost. `health` names the hosts that it waits for. No format changes.
+
+## Test
+
+`a_replaced_replica_cannot_force_close_a_group_that_has_two_intact_disks`, `a_replaced_replica_names_the_true_voters_of_a_group_that_has_stopped` and `nothing_is_sealed_while_any_replica_names_voters_of_which_most_remain`. `a_group_can_be_force_closed_as_soon_as_two_losses_are_accepted` guards against the second mistake.
