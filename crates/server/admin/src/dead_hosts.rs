@@ -6,7 +6,7 @@
 use crate::admin::Admin;
 use crate::decommission::ReadProgress;
 use crate::removal::{inquire, remove};
-use crate::stopped::{LOOK_AGAIN_AFTER, SILENCE_NOTICED_WITHIN};
+use crate::stopped::{LOOK_AGAIN_AFTER, SILENCE_NOTICED_WITHIN, gather_about};
 use crate::versions::ReadVersion;
 use ironfield_core_control::dead_hosts::{Disbelief, overdue};
 use ironfield_core_host::Call;
@@ -74,7 +74,7 @@ impl Admin {
     async fn ensure_unheard(&self, id: NodeId) -> Result<()> {
         let deadline = Instant::now() + SILENCE_NOTICED_WITHIN;
         loop {
-            match gather(self).await.disbelief(id) {
+            match gather_about(self, id).await.disbelief(id) {
                 None => return Ok(()),
                 Some(_) if Instant::now() < deadline => sleep(LOOK_AGAIN_AFTER).await,
                 Some(why @ Disbelief::Refused(_)) => return Err(nothing_changed(why)),

@@ -3,7 +3,7 @@
 use crate::archive::HASTY;
 use crate::decommission::{assert_they_play, matches_on};
 use crate::lab::{Lab, text, until};
-use ironfield_protocol::api::{Cluster, Joined, MatchStatus, NodeStatus};
+use ironfield_protocol::api::{Cluster, Joined, MatchStatus, NodeState, NodeStatus};
 use ironfield_protocol::{MatchId, NodeId};
 use std::collections::BTreeSet;
 
@@ -163,4 +163,35 @@ fn two_destroyed_machines_of_three_cut_their_matches_off_and_the_cell_goes_on_wi
     });
     let new = lab.api(5).create_running("afterwards");
     assert_they_play(&lab, &[new]);
+}
+
+#[test]
+fn a_gateway_that_only_other_hosts_can_call_is_not_taken_for_stopped() {
+    let mut lab = a_cell(false, "");
+    lab.plan(4, "gateway", &format!("--cell 7 --machine m4 {}", lab.as_peer(2)));
+    let by_name = format!("--advertise-api=localhost:{}", lab.servers[&4].api.port());
+    lab.server(4).arguments.push(by_name);
+    lab.start(4);
+    lab.await_members(1, 4);
+    lab.kill(1);
+    lab.preload("no_names");
+    lab.start(1);
+    until("host 1 serves again", || (status_of(&lab, 1).state == NodeState::Ready).then_some(()));
+    for command in ["destroyed --machine m4", "remove 4"] {
+        let output = lab.run(1, &format!("admin {command}"));
+        assert!(!output.status.success() && text(&output).contains("running"), "{}", text(&output));
+    }
+    lab.kill(4);
+    say_destroyed(&lab, "--machine m4");
+}
+
+#[test]
+fn a_host_that_has_not_heard_its_cell_does_not_say_that_a_machine_has_no_node() {
+    let mut lab = a_cell(false, "");
+    assert!(say_destroyed(&lab, "--machine m9").contains("no node on the machine m9"));
+    [2, 3].into_iter().for_each(|name| lab.kill(name));
+    destroy(&mut lab, 1);
+    lab.start(1);
+    let output = lab.run(1, "admin destroyed --machine m3");
+    assert!(!output.status.success() && text(&output).contains("m3"), "{}", text(&output));
 }
