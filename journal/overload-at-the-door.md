@@ -12,6 +12,12 @@ Each edge thread then has 3.6% of a core, and needs 10%. The players had the SDK
 
 The changes within a row were not measured apart. The third run had elections too, which the others had not.
 
+The final build dropped nobody in seven runs over UDP. Their longest gaps were 3.7 and 4.9 s with the SDK of 0.4, and 5.7, 17.7, 4.3, 4.3 and 3.2 s with the new one. The gap of 17.7 s was not traced.
+With 70% of the time, its gaps were 1.5 to 2.0 s, where 0.4 had 2.9 s in one run and collapsed in another. A freeze of 3 s at 87% busy left a gap of 7.1 s among 8,140 players.
+
+**TLS is no better than before.** With about half of the time, two runs of each build dropped nobody, with gaps of 3.4 to 3.9 s. But one run of the new build had only 38%, and dropped 358 of 2,490 players.
+In 10 s one edge then accepted a single batch of connections, all of which had waited too long. The backlog shrinks only when UDP callers are ignored, and stale connections should probably shrink it too. 0.4 was not run with so little time.
+
 ## Wrong guesses
 
 - **That refusing a caller cheaply would be enough.** With the gate's cost gone, the thread still read 4,096 packets in every pass and welcomed nobody. Reading a packet costs 2 µs, and the callers sent more than it could read.

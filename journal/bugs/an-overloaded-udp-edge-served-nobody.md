@@ -1,6 +1,6 @@
 # An overloaded UDP edge served nobody
 
-**State:** fixed, but for the players of an edge that dies during the overload. **Found by:** an independent test of overload (L1).
+**State:** fixed, but for players who lose their connections all the same. **Found by:** an independent test of overload (L1).
 
 ## How it showed
 
@@ -25,7 +25,7 @@ Three hosts with 2,800 players were left about half of their processor time for 
 **It costs** no format. An edge that is overloaded and cut off at once keeps its players for up to 20 s, where it took 1.4 s, and a player of a lone overloaded edge moves only when it hears nothing.
 A new caller may wait longer at a thread that is short of time.
 
-**Still open:** a room counts the absence of a player whose edge has died, also while the other edges are too full to let it in.
+**Still open:** a room counts the absence of a player whose edge has died, also while the other edges are too full to let it in. One run over TLS with 38% of the time dropped players too.
 
 ## Test
 

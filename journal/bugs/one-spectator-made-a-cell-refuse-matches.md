@@ -1,6 +1,6 @@
 # One spectator made a cell refuse every match
 
-**State:** fixed. **Found by:** independent tests of the guards (X11) and of overload (L6).
+**State:** fixed for packets, and lessened for honest spectators and for requests. **Found by:** independent tests of the guards (X11) and of overload (L6).
 
 ## How it showed
 
@@ -15,6 +15,9 @@ Time counted as a cost of live matches unless something said that it was not. On
 A UDP packet now counts only if it is a player's, and within 250 a second. An edge shares out the time for receiving and sending by that count, the time for reading hosts by the turns that some player wanted,
 and WebTransport's time by the writes that were players'. Waits for a core and a full link count only for their live share. A new address gets one challenge in 20 ms.
 The replica thread leaves out every call, and every iteration that only calls needed.
+
+The spectator's flood now makes the cell refuse nothing. A thousand honest spectators changed the busy ratio by +3, +6 and -6% in three runs, against +12% in one run of 0.4.
+A key that asked for one status on 120 connections took an idle cell from 0.02 to 0.06 busy, where 0.4 reached 0.10.
 
 **It costs** a comparison and three additions for each packet received, two additions for each one sent, and 16 bytes a connection. An edge reads the clock twice more in each pass and once for each batch sent.
 The replica thread reads its processor time once in each iteration, and twice for each call.
