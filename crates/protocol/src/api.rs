@@ -690,21 +690,54 @@ pub enum ProblemCode {
     Unavailable,
 }
 
-/// The most seats in one page of a listing, apart from those of its last match.
+/// The most seats in one page of a listing or a search, apart from those of its last match.
 const PAGE_SEATS_MAX: usize = 8000;
 
+/// The most [packed bytes](MatchStatus::packed_bytes) in one page of a listing, a search or the feed, apart from those of its
+/// last match or batch. Its JSON is up to ten times as long, and each key may have 32 pages built at once.
+pub const PAGE_BYTES_MAX: usize = 1 << 20;
+
+impl MatchStatus {
+    /// Its size between servers. It grows with every assignment, outcome and divergence, and not only with the seats.
+    pub fn packed_bytes(&self) -> usize {
+        let measure = || postcard::experimental::serialized_size(self);
+        crate::format::Format::NEWEST.scope(measure).unwrap_or(PAGE_BYTES_MAX)
+    }
+}
+
+/// How much the matches of one page hold so far.
+#[derive(Default)]
+pub struct PageSize {
+    seats: usize,
+    bytes: usize,
+}
+
+impl PageSize {
+    /// Counts one more match.
+    pub fn add(&mut self, status: &MatchStatus) {
+        self.seats += usize::from(status.spec.seats);
+        self.bytes += status.packed_bytes();
+    }
+
+    /// Whether the page has too many seats or bytes to take another.
+    pub fn is_full(&self, bytes_max: usize) -> bool {
+        self.seats >= PAGE_SEATS_MAX || self.bytes >= bytes_max
+    }
+}
+
 impl MatchPage {
-    /// Takes the first of `matches`, up to `limit` or until they have too many seats, and says whether
+    /// Takes the first of `matches`, up to `limit` or until they have too many seats or bytes, and says whether
     /// that filled a page.
     pub fn fill(
         matches: impl IntoIterator<Item = MatchStatus>,
         limit: usize,
+        bytes_max: usize,
     ) -> (Vec<MatchStatus>, bool) {
-        let (mut page, mut seats) = (Vec::new(), 0);
+        let (mut page, mut size) = (Vec::new(), PageSize::default());
         for status in matches.into_iter().take(limit) {
-            seats += usize::from(status.spec.seats);
+            size.add(&status);
             page.push(status);
-            if page.len() == limit || seats >= PAGE_SEATS_MAX {
+            if page.len() == limit || size.is_full(bytes_max) {
                 return (page, true);
             }
         }

@@ -6,10 +6,10 @@
 use crate::archiver::RequestId;
 use crate::heads::Head;
 use crate::name::Name;
-use ironfield_protocol::api::{FeedEvent, MatchStatus};
+use ironfield_protocol::api::{FeedEvent, MatchStatus, PAGE_BYTES_MAX};
 use ironfield_protocol::{MatchId, TurnNumber};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 /// The most divergences to remember as announced. Forgetting one only announces it again.
 const ANNOUNCED_MAX: usize = 100_000;
@@ -58,7 +58,7 @@ pub struct FeedWriter {
     head: Option<(u64, Head)>,
     /// The statuses that are in stored batches of which no other host has yet heard.
     unheard: BTreeSet<Name>,
-    queued: Pending,
+    queued: VecDeque<(RequestId, Vec<FeedEvent>)>,
     writing: Option<Pending>,
     announced: BTreeSet<(MatchId, TurnNumber)>,
 }
@@ -72,7 +72,7 @@ impl FeedWriter {
             last_stored: None,
             head: None,
             unheard: BTreeSet::new(),
-            queued: Pending::default(),
+            queued: VecDeque::new(),
             writing: None,
             announced: BTreeSet::new(),
         }
@@ -94,16 +94,31 @@ impl FeedWriter {
     pub fn enqueue(&mut self, request: RequestId, events: Vec<FeedEvent>) {
         let is_new =
             |event: &FeedEvent| status_in(event).is_none_or(|it| !self.unheard.contains(&it));
-        self.queued.events.extend(events.into_iter().filter(is_new));
-        self.queued.requests.push(request);
+        self.queued.push_back((request, events.into_iter().filter(is_new).collect()));
     }
 
-    /// Puts all that is queued in one batch, unless a batch is being written.
+    /// Takes what is queued, up to the bytes of a page, since a reader cannot end a page within a batch.
+    fn take_queued(&mut self) -> Pending {
+        let (mut taken, mut bytes) = (Pending::default(), 0);
+        while let Some((request, events)) = self.queued.pop_front_if(|_| bytes < PAGE_BYTES_MAX) {
+            for event in &events {
+                if let FeedEvent::Result { status } | FeedEvent::CutOff { status } = event {
+                    bytes += status.packed_bytes();
+                }
+            }
+            taken.events.extend(events);
+            taken.requests.push(request);
+        }
+        taken
+    }
+
+    /// Puts what is queued in one batch, unless a batch is being written.
     pub fn begin_batch(&mut self) -> Option<Begun> {
-        if self.writing.is_some() || self.queued.requests.is_empty() {
+        if self.writing.is_some() || self.queued.is_empty() {
             return None;
         }
-        let events = self.writing.insert(std::mem::take(&mut self.queued)).events.iter().cloned();
+        let taken = self.take_queued();
+        let events = self.writing.insert(taken).events.iter().cloned();
         if events.len() == 0 {
             return Some(Begun::AlreadyStored);
         }

@@ -4,12 +4,12 @@
 
 use crate::feed::Batch;
 use crate::heads::{Stream, Unread};
-use ironfield_protocol::api::FeedEvent;
+use ironfield_protocol::api::{FeedEvent, PAGE_BYTES_MAX};
 use ironfield_protocol::limits::SMALL_MATCH_SEATS;
 use std::collections::BTreeMap;
 
 /// A page ends with the batch that takes it past this many events. The result of a large match counts
-/// once for every eight seats.
+/// once for every eight seats, or for its share of a page's bytes if that is more.
 pub const PAGE_EVENTS: usize = 500;
 
 /// The most batches that are fetched ahead of the cursor. It is fewer until one has shown how much they hold.
@@ -25,8 +25,8 @@ pub type BatchId = (Stream, u64);
 pub struct PageReader<'a> {
     cursor: &'a mut Positions,
     wanted: BTreeMap<BatchId, Option<u64>>,
-    /// The batches that have been asked for, with those that have come and wait for an earlier one.
-    ahead: BTreeMap<BatchId, Option<Batch>>,
+    /// The batches that have been asked for, with those that have come and wait for an earlier one, and their weights.
+    ahead: BTreeMap<BatchId, Option<(Batch, usize)>>,
     read: BTreeMap<BatchId, Vec<FeedEvent>>,
     weight: usize,
     full_at: usize,
@@ -58,23 +58,39 @@ impl PageReader<'_> {
 
     /// A batch that has expired is given as an empty one.
     pub fn on_fetched(&mut self, id @ (stream, _): BatchId, batch: Batch) {
-        self.ahead.entry(id).and_modify(|it| *it = Some(batch));
+        let Batch { events, cut_offs, seals, .. } = &batch;
+        let weight = events.iter().chain(cut_offs).chain(seals).map(weight).sum();
+        self.ahead.entry(id).and_modify(|it| *it = Some((batch, weight)));
         let all = (stream, 0)..=(stream, u64::MAX);
         while !self.is_full()
-            && let Some((&id @ (_, number), Some(batch))) = self.ahead.range(all.clone()).next()
+            && let Some((&id @ (_, number), Some((batch, _)))) =
+                self.ahead.range(all.clone()).next()
         {
             let next = self.cursor.entry(stream.0).or_default();
             if let Some(skipped) = batch.previous.filter(|it| (*next..number).contains(it)) {
                 self.wanted.insert((stream, skipped), Some(batch.previous_unix_s));
-                return;
+                break;
             }
             *next = number + 1;
-            let Batch { mut events, cut_offs, seals, .. } =
+            let (Batch { mut events, cut_offs, seals, .. }, weight) =
                 self.ahead.remove(&id).flatten().expect("it has come");
             events.extend(cut_offs.into_iter().chain(seals));
-            self.weight += events.iter().map(weight).sum::<usize>();
+            self.weight += weight;
             self.read.insert(id, events);
         }
+        while let Some(surplus) = self.first_beyond_the_page() {
+            self.on_failed(surplus);
+        }
+    }
+
+    /// A batch that waits behind a whole page of others which wait too. Keeping those would let one slow read hold many pages.
+    fn first_beyond_the_page(&self) -> Option<BatchId> {
+        let mut waiting = self.ahead.iter().filter_map(|(id, it)| Some((*id, it.as_ref()?.1)));
+        let mut held = 0;
+        waiting.find_map(|(id, weight)| {
+            held += weight;
+            (held - weight >= PAGE_EVENTS).then_some(id)
+        })
     }
 
     /// Its stream goes no further in this page, and the others do.
@@ -102,7 +118,8 @@ fn weight(event: &FeedEvent) -> usize {
     match event {
         FeedEvent::Divergence { .. } | FeedEvent::Sealed { .. } => 1,
         FeedEvent::Result { status } | FeedEvent::CutOff { status } => {
-            status.spec.seats.div_ceil(SMALL_MATCH_SEATS).into()
+            let by_bytes = status.packed_bytes().div_ceil(PAGE_BYTES_MAX / PAGE_EVENTS);
+            by_bytes.max(status.spec.seats.div_ceil(SMALL_MATCH_SEATS).into())
         }
     }
 }

@@ -169,3 +169,37 @@ fn a_result_in_a_bucket_is_written_once_and_is_safe_once_another_zone_has_heard_
     });
     assert_eq!(attempts, [(1, false), (0, false), (0, true)]);
 }
+
+/// Its status has a tenth of a page's bytes.
+fn with_a_long_history(id: u8) -> MatchStatus {
+    MatchStatus { label: "x".repeat(ironfield_protocol::api::PAGE_BYTES_MAX / 10), ..status(id) }
+}
+
+#[test]
+fn results_that_wait_together_go_into_batches_of_about_a_page() {
+    let mut archiver = archiver();
+    for status in (0..31).map(with_a_long_history) {
+        archiver.archive(Ended { status, status_file: None, replay: None });
+    }
+    let outcome = run(&mut archiver, |_, _| false);
+    let results = outcome.batches.iter().map(|(_, events)| events.matches('R').count());
+    assert_eq!(Vec::from_iter(results), [1, 10, 10, 10]);
+    assert_eq!(outcome.verdicts.iter().filter(|(_, is_safe)| *is_safe).count(), 31);
+}
+
+#[test]
+fn a_page_of_the_feed_ends_by_its_bytes_whichever_batch_comes_first() {
+    for is_first_late in [false, true] {
+        let unread = [((STREAM, Default::default()), (0..30).map(|it| (it, None)).collect())];
+        let mut cursor = Default::default();
+        let mut reader = ironfield_core_archive::PageReader::new(unread.into(), &mut cursor);
+        let mut asked = Vec::from_iter(std::iter::from_fn(|| reader.next_fetch()));
+        asked.rotate_left(is_first_late.into());
+        for (id @ (_, number), _) in asked {
+            let events = vec![FeedEvent::Result { status: with_a_long_history(number as u8) }];
+            let previous = number.checked_sub(1);
+            reader.on_fetched(id, Batch { previous, events, ..Batch::default() });
+        }
+        assert_eq!((reader.into_events().len(), cursor[&STREAM]), (10, 10));
+    }
+}

@@ -1,6 +1,6 @@
 //! The connections to PostgreSQL, and the statements.
 
-use crate::rows::Rows;
+use crate::rows::{Rows, slices};
 use anyhow::{Context, Result, anyhow};
 use ironfield_protocol::CellId;
 use std::time::Duration;
@@ -85,12 +85,15 @@ impl Database {
             if transaction.execute(movement, &[&i32::from(cell.0), &from, &to]).await? == 0 {
                 return Ok(());
             }
-            let matches = Json(&rows.matches);
-            let saved = transaction.query(SAVE_MATCHES, &[&matches]).await?;
-            let saved = Vec::from_iter(saved.iter().map(|row| row.get::<_, &str>(0)));
-            transaction.execute(FORGET_PLAYERS, &[&saved]).await?;
-            transaction.execute(SAVE_PLAYERS, &[&matches, &saved]).await?;
-            transaction.execute(SAVE_DIVERGENCES, &[&Json(&rows.divergences)]).await?;
+            for matches in slices(&rows.matches).map(Json) {
+                let saved = transaction.query(SAVE_MATCHES, &[&matches]).await?;
+                let saved = Vec::from_iter(saved.iter().map(|row| row.get::<_, &str>(0)));
+                transaction.execute(FORGET_PLAYERS, &[&saved]).await?;
+                transaction.execute(SAVE_PLAYERS, &[&matches, &saved]).await?;
+            }
+            for divergences in slices(&rows.divergences).map(Json) {
+                transaction.execute(SAVE_DIVERGENCES, &[&divergences]).await?;
+            }
             transaction.execute(SAVE_SEALS, &[&rows.seals]).await?;
             Ok(transaction.commit().await?)
         };

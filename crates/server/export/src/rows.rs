@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// The most JSON in one statement, apart from its last row. PostgreSQL refuses a value of 256 MiB, which a page of a batch
+/// that 0.4 wrote may pass.
+const SLICE_BYTES_MAX: usize = 8 << 20;
+
 #[derive(Default)]
 pub struct Rows {
     pub matches: Vec<Match>,
@@ -64,6 +68,19 @@ impl Rows {
         }
         Ok(Rows { matches: matches.into_values().collect(), ..rows })
     }
+}
+
+/// Splits rows into parts that each fit in a statement.
+pub fn slices<T: Serialize>(rows: &[T]) -> impl Iterator<Item = &[T]> {
+    let mut bytes = 0;
+    rows.split_inclusive(move |row| {
+        bytes += serde_json::to_vec(row).expect("rows serialise").len();
+        let is_last = bytes >= SLICE_BYTES_MAX;
+        if is_last {
+            bytes = 0;
+        }
+        is_last
+    })
 }
 
 /// PostgreSQL stores no text with U+0000, and one such label would stop a cell's export. It becomes U+2400, its symbol.

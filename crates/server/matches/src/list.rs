@@ -3,7 +3,10 @@
 use crate::matches::Matches;
 use futures_util::future::{join_all, try_join};
 use ironfield_core_host::{Call, LABEL_BYTES_MAX, Reply};
-use ironfield_protocol::api::{MatchPage, MatchQuery, Phase, ProblemCode};
+use ironfield_protocol::api::{
+    MatchPage, MatchQuery, MatchStatus, PAGE_BYTES_MAX, Phase, ProblemCode,
+};
+use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::{CellId, MatchId, NodeInfo};
 use ironfield_server_rpc::leader::AtCore;
 use ironfield_server_rpc::resource::Resource;
@@ -60,8 +63,10 @@ impl Matches {
         cells.retain(|&cell| !self.membership.view().is_retired(cell));
         let has_others = cells.len() > 1;
         cells.retain(|&cell| query.after.is_none_or(|after| after < last_id_of(cell)));
-        let (request, started) =
-            (List { after: query.after, search, phase: query.phase, limit }, Instant::now());
+        let (request, started) = (
+            List { after: query.after, search, phase: query.phase, limit, heeds_next: true },
+            Instant::now(),
+        );
         let ask =
             async |cell| match try_join(self.reach(cell), self.call_cell(cell, &request)).await {
                 Err(error) if error.code() == ProblemCode::Unavailable && has_others => {
@@ -79,11 +84,17 @@ impl Matches {
                 page.matches.extend(part.matches);
                 page.unreachable.extend(part.unreachable);
                 page.leaderless_groups += part.leaderless_groups;
+                page.next = part.next;
+                if page.next.is_some() {
+                    break;
+                }
             }
             let is_full;
-            (page.matches, is_full) = MatchPage::fill(page.matches, limit);
+            (page.matches, is_full) = MatchPage::fill(page.matches, limit, PAGE_BYTES_MAX);
             if is_full {
                 page.next = page.matches.last().map(|status| status.id);
+            }
+            if page.next.is_some() {
                 break;
             }
             if started.elapsed() > SEARCH_TIME && !rest.is_empty() {
@@ -111,6 +122,10 @@ pub struct List {
     search: String,
     phase: Option<Phase>,
     limit: usize,
+    /// Whether the caller goes on from the page's `next`. One of an earlier format takes a page for the cell's last,
+    /// unless it has `limit` matches or too many seats.
+    #[serde(default, with = "OptionalSince::<5>")]
+    heeds_next: bool,
 }
 
 impl Rpc for List {
@@ -128,7 +143,37 @@ impl Rpc for List {
 
     async fn handle(self, node: &Matches) -> Result<MatchPage> {
         let _slot = node.limits.take(Resource::Survey).await?;
-        let List { after, search, phase, limit } = self;
+        let bytes_max = if self.heeds_next { PAGE_BYTES_MAX } else { usize::MAX };
+        let mut page = self.ask_hosts(node, self.after).await;
+        loop {
+            let is_full;
+            (page.matches, is_full) = MatchPage::fill(page.matches, self.limit, bytes_max);
+            if is_full {
+                page.next = page.matches.last().map(|status| status.id);
+            }
+            if is_full || self.heeds_next || page.next.is_none() {
+                return Ok(page);
+            }
+            let rest = self.ask_hosts(node, page.next).await;
+            page.matches.extend(rest.matches);
+            let silent = BTreeSet::from_iter(page.unreachable.into_iter().chain(rest.unreachable));
+            (page.unreachable, page.next) = (Vec::from_iter(silent), rest.next);
+            page.leaderless_groups = page.leaderless_groups.max(rest.leaderless_groups);
+        }
+    }
+}
+
+/// The last of a host's matches, if it may have ended its answer there for its bytes. Half of the limit counts, since an
+/// older format may have left fields out on the way.
+fn end_by_bytes(matches: &[MatchStatus]) -> Option<MatchId> {
+    let bytes: usize = matches.iter().map(MatchStatus::packed_bytes).sum();
+    matches.last().filter(|_| bytes >= PAGE_BYTES_MAX / 2).map(|status| status.id)
+}
+
+impl List {
+    /// Merges the hosts' answers, as far as none of them may have left a match out for its bytes.
+    async fn ask_hosts(&self, node: &Matches, after: Option<MatchId>) -> MatchPage {
+        let List { search, phase, limit, .. } = self.clone();
         let (hosts, mut page) = (node.own_hosts(), MatchPage::default());
         let list = AtCore(Call::List { after, search, phase, limit });
         let ask = |host| {
@@ -141,6 +186,7 @@ impl Rpc for List {
                 page.unreachable.push(host.id);
                 continue;
             };
+            page.next = page.next.into_iter().chain(end_by_bytes(&listing.matches)).min();
             page.matches.extend(listing.matches);
             groups.extend(listing.groups);
             groups_led.extend(listing.groups_led);
@@ -153,7 +199,7 @@ impl Rpc for List {
         // During a handover two hosts may both list a match. The one further along is right.
         page.matches.sort_by_key(|status| (status.id, std::cmp::Reverse(status.room.turns)));
         page.matches.dedup_by_key(|status| status.id);
-        (page.matches, _) = MatchPage::fill(page.matches, limit);
-        Ok(page)
+        page.matches.retain(|status| page.next.is_none_or(|last| status.id <= last));
+        page
     }
 }

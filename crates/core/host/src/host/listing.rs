@@ -8,7 +8,8 @@ use crate::group::state::{Hosted, State};
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use ironfield_core_search::{Filter, Findings, Key, Text, Version, fold};
-use ironfield_protocol::api::{MatchPage, Phase};
+use ironfield_protocol::api::{MatchPage, PAGE_BYTES_MAX, Phase};
+use ironfield_protocol::format::Format;
 use std::borrow::Cow;
 use std::ops::Range;
 
@@ -208,11 +209,14 @@ impl Scan {
         }
         let mut listing = self.listing.clone();
         listing.groups_led.retain(|&id| host.replicas.leader(id).is_some());
+        // A host of an earlier format would take a page that ends by its bytes for the last.
+        let bytes_max = if host.format() >= Format(5) { PAGE_BYTES_MAX } else { usize::MAX };
         let status = |&Key { id, .. }: &Key| {
             let leading = host.replicas.leading(id.group(), &mut host.cx)?;
             Some(leading.status(leading.state.find(id).ok()?.1))
         };
-        (listing.matches, _) = MatchPage::fill(self.hits.iter().filter_map(status), self.limit);
+        (listing.matches, _) =
+            MatchPage::fill(self.hits.iter().filter_map(status), self.limit, bytes_max);
         Reply::Matches(listing)
     }
 }

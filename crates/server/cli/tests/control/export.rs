@@ -138,6 +138,7 @@ fn every_match_of_every_cell_is_exported_once_through_crashes_and_a_retirement()
 
 /// Serves a cluster of one cell whose feed has these pages. A cursor is the number of the next one.
 fn serve_feed(pages: Vec<Value>) -> String {
+    let pages = std::sync::Arc::new(pages);
     let feed = async move |Query(query): Query<BTreeMap<String, String>>| {
         let next: usize = query["cursor"].parse().unwrap_or(0);
         let Some(events) = pages.get(next) else { return std::future::pending().await };
@@ -234,4 +235,20 @@ fn tables_that_are_emptied_while_the_export_waits_are_filled_again() {
     postgres.ask("TRUNCATE ironfield_cursors, ironfield_matches, ironfield_players");
     archive_a_match(&lab, "after");
     postgres.await_answer("SELECT count(*) FROM ironfield_matches", "2");
+}
+
+#[test]
+fn a_page_that_is_too_large_for_one_statement_is_saved() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let postgres = Postgres::start(&mut lab);
+    let status: MatchStatus = lab.api(1).status_once(archive_a_match(&lab, "real"), |_| true);
+    let event = |number: u32| {
+        let mut status = json!(status);
+        status["id"] = json!(format!("{number:032x}"));
+        status["result"]["seats"][0]["player"] = json!("ann");
+        status["history"] = json!("x".repeat(1 << 20));
+        json!({ "kind": "result", "status": status })
+    };
+    let _export = postgres.export(&lab, &serve_feed(vec![(0..260).map(event).collect()]));
+    postgres.await_answer("SELECT count(*) FROM ironfield_players WHERE player = 'ann'", "260");
 }

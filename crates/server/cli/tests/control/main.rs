@@ -41,6 +41,7 @@ mod moves;
 mod openapi;
 mod operator;
 mod ordinary_buckets;
+mod pages;
 mod passes;
 mod player;
 mod regions;

@@ -13,7 +13,7 @@ use futures_util::future::try_join;
 use futures_util::{StreamExt, stream};
 use ironfield_core_search::{Findings, Key, Version};
 use ironfield_protocol::CellId;
-use ironfield_protocol::api::{MatchStatus, ProblemCode};
+use ironfield_protocol::api::{MatchStatus, PAGE_BYTES_MAX, PageSize, ProblemCode};
 use ironfield_server_rpc::resource::Resource;
 use ironfield_server_rpc::{Error, Result};
 use rpcs::{ArchivedStatus, Search, SearchCell};
@@ -24,9 +24,6 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
 const CALLS_AT_ONCE: usize = 64;
-
-/// The most seats in one page, apart from those of its last match.
-const PAGE_SEATS_MAX: usize = 8000;
 
 /// After this long, a page that is short stays so.
 const FILL_TIME: Duration = Duration::from_secs(2);
@@ -43,11 +40,18 @@ pub struct SearchPage {
     incomplete_cells: BTreeSet<CellId>,
     /// Whether there may be cells that were not searched, because etcd could not confirm the list of cells.
     cells_unconfirmed: bool,
+    #[serde(skip)]
+    size: PageSize,
 }
 
 impl SearchPage {
-    fn has_too_many_seats(&self) -> bool {
-        self.matches.iter().map(|it| usize::from(it.spec.seats)).sum::<usize>() >= PAGE_SEATS_MAX
+    fn add(&mut self, status: MatchStatus) {
+        self.size.add(&status);
+        self.matches.push(status);
+    }
+
+    fn is_too_large(&self) -> bool {
+        self.size.is_full(PAGE_BYTES_MAX)
     }
 }
 
@@ -74,7 +78,7 @@ impl Matches {
             };
             let found = self.find_keys(&cells, search, deadline, &mut page).await?;
             filter.newest = self.add_statuses(found, deadline, &mut page).await;
-            let is_full = page.matches.len() == limit || page.has_too_many_seats();
+            let is_full = page.matches.len() == limit || page.is_too_large();
             if filter.newest.is_none() || is_full || began.elapsed() > FILL_TIME {
                 return Ok(SearchPage { next: filter.newest.map(query::cursor_at), ..page });
             }
@@ -123,14 +127,14 @@ impl Matches {
         let mut statuses =
             stream::iter(found.hits.into_iter().rev()).map(fetch).buffered(CALLS_AT_ONCE);
         while let Some((cell, key, version, status)) = statuses.next().await {
-            if page.has_too_many_seats() {
+            if page.is_too_large() {
                 return Some(key);
             }
             match status {
                 // Its result has turned up, and has a place of its own.
                 Ok(status) if matches!(version, Version::CutOff(_)) && Key::of(&status) != key => {}
                 Ok(status) if page.matches.iter().any(|it| it.id == status.id) => {}
-                Ok(status) => page.matches.push(status),
+                Ok(status) => page.add(status),
                 Err(error) if error.code() == ProblemCode::NotFound => {}
                 Err(_) => page.incomplete_cells.extend([cell]),
             }
