@@ -20,6 +20,8 @@ All three end a page at 1 MiB of statuses, measured as they are packed between s
 and is cheap enough for the replica thread, which JSON is not. A host puts as much into one batch, and a reader of the feed holds
 no more than a page of batches that have come out of order. The export saves a page in slices of 8 MiB, in one transaction, since batches of 0.4 may be of any size.
 
+A first version still began each page by fetching 32 batches, of which seven fitted. A host now guesses from the last page that it read.
+
 A listing needed care. Its asker used to tell a full page from a last one by counting again, and a node of 0.4 counts only seats. It would have taken a page that
 ended by its bytes for the last, and left matches out. So a cell now says where its page ends, and fills it in the old way for an asker that does not
 say that it understands. Hosts end their own answers by bytes only once their cell uses format 5.

@@ -30,6 +30,7 @@ pub struct PageReader<'a> {
     read: BTreeMap<BatchId, Vec<FeedEvent>>,
     weight: usize,
     full_at: usize,
+    first_fetches: usize,
 }
 
 impl PageReader<'_> {
@@ -39,14 +40,32 @@ impl PageReader<'_> {
         };
         let wanted = unread.into_iter().flat_map(of_stream).collect();
         let (ahead, read) = Default::default();
-        PageReader { cursor, wanted, ahead, read, weight: 0, full_at: PAGE_EVENTS }
+        PageReader {
+            cursor,
+            wanted,
+            ahead,
+            read,
+            weight: 0,
+            full_at: PAGE_EVENTS,
+            first_fetches: FIRST_FETCHES,
+        }
+    }
+
+    /// Takes the [`mean_weight`](Self::mean_weight) of an earlier page as a guess, so as not to begin by fetching many pages.
+    pub fn expect_weight(&mut self, mean: usize) {
+        self.first_fetches = FIRST_FETCHES.min(PAGE_EVENTS.div_ceil(mean.max(1)));
+    }
+
+    /// How much of a page each batch has taken, if any has been read.
+    pub fn mean_weight(&self) -> Option<usize> {
+        self.weight.checked_div(self.read.len())
     }
 
     /// A batch to fetch now, and its date if that is known.
     pub fn next_fetch(&mut self) -> Option<(BatchId, Option<u64>)> {
         let fitting = PAGE_EVENTS.saturating_sub(self.weight) * self.read.len();
         let most = match self.read.len() {
-            0 => FIRST_FETCHES,
+            0 => self.first_fetches,
             read => fitting.div_ceil(self.weight.max(read)).min(FETCHES_MAX),
         };
         let next = self.wanted.first_entry()?;

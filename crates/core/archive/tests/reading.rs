@@ -102,3 +102,20 @@ fn a_head_vouches_for_no_batch_from_before_a_failed_write() {
     let from = |next| head.unwrap().batches_from(next, 9).map(Vec::from_iter);
     assert_eq!([2, 4, 5].map(from), [None, Some(vec![(4, Some(53))]), Some(vec![])]);
 }
+
+#[test]
+fn after_a_page_of_heavy_batches_the_next_fetches_only_what_fits() {
+    let (mut cursor, mut weight) = (Positions::new(), 0);
+    let first_fetches = [0, 4].map(|from| {
+        let unread = (from..100).map(|it| (it, None)).collect();
+        let mut reader = PageReader::new([((1, CELL), unread)].into(), &mut cursor);
+        reader.expect_weight(weight);
+        let asked = Vec::from_iter(std::iter::from_fn(|| reader.next_fetch()));
+        for &(id @ (_, it), _) in &asked {
+            reader.on_fetched(id, batch(it, it.checked_sub(1), PAGE_EVENTS / 4));
+        }
+        weight = reader.mean_weight().unwrap();
+        asked.len()
+    });
+    assert_eq!((first_fetches, cursor[&1]), ([32, 4], 8));
+}

@@ -79,6 +79,8 @@ pub struct Archive {
     feed: heads::Knowledge,
     /// Limits the batches and statuses that all readers together fetch at once, since each may take a connection.
     pub small_reads: tokio::sync::Semaphore,
+    /// How much each batch took of the last page of the feed that was read here.
+    batch_weight: std::sync::atomic::AtomicUsize,
     index: index::Index,
     gaps: gaps::Gaps,
     bookmarks: bookmarks::Allowance,
@@ -103,6 +105,7 @@ impl Archive {
             store,
             identity,
             small_reads: tokio::sync::Semaphore::new(ironfield_core_archive::FETCHES_MAX),
+            batch_weight: Default::default(),
             index: Default::default(),
             gaps: Default::default(),
             bookmarks: Default::default(),

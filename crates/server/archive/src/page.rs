@@ -6,6 +6,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use ironfield_core_archive::{PageReader, Positions};
 use ironfield_protocol::api::FeedEvent;
+use std::sync::atomic::Ordering::Relaxed;
 use tokio::time::Instant;
 
 impl Archive {
@@ -24,6 +25,7 @@ impl Archive {
         };
         let unread = backlog.into_iter().filter_map(|(stream, it)| Some((stream, it?))).collect();
         let (mut page, mut fetches) = (PageReader::new(unread, cursor), FuturesUnordered::new());
+        page.expect_weight(self.batch_weight.load(Relaxed));
         while !page.is_full() {
             while let Some((id @ ((stream, owner), number), date)) = page.next_fetch() {
                 let name = Name::batch(self.store.cell, owner, stream, number);
@@ -43,6 +45,9 @@ impl Archive {
             if Instant::now() >= deadline {
                 page.on_deadline();
             }
+        }
+        if let Some(weight) = page.mean_weight() {
+            self.batch_weight.store(weight, Relaxed);
         }
         (page.into_events(), held_up)
     }

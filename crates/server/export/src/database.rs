@@ -1,6 +1,6 @@
 //! The connections to PostgreSQL, and the statements.
 
-use crate::rows::{Rows, slices};
+use crate::rows::{Match, Rows, slices};
 use anyhow::{Context, Result, anyhow};
 use ironfield_protocol::CellId;
 use std::time::Duration;
@@ -85,11 +85,12 @@ impl Database {
             if transaction.execute(movement, &[&i32::from(cell.0), &from, &to]).await? == 0 {
                 return Ok(());
             }
-            for matches in slices(&rows.matches).map(Json) {
-                let saved = transaction.query(SAVE_MATCHES, &[&matches]).await?;
+            for matches in slices(&rows.matches) {
+                let saved = transaction.query(SAVE_MATCHES, &[&Json(matches)]).await?;
                 let saved = Vec::from_iter(saved.iter().map(|row| row.get::<_, &str>(0)));
                 transaction.execute(FORGET_PLAYERS, &[&saved]).await?;
-                transaction.execute(SAVE_PLAYERS, &[&matches, &saved]).await?;
+                let players = Json(Vec::from_iter(matches.iter().map(Match::players)));
+                transaction.execute(SAVE_PLAYERS, &[&players, &saved]).await?;
             }
             for divergences in slices(&rows.divergences).map(Json) {
                 transaction.execute(SAVE_DIVERGENCES, &[&divergences]).await?;

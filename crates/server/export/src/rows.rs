@@ -24,11 +24,17 @@ pub struct Match {
     ended_unix_s: u64,
     label: String,
     cut_off_turns: Option<u32>,
+    #[serde(skip)]
     players: BTreeSet<String>,
     status: Value,
 }
 
 impl Match {
+    /// What the table of players needs, without the status, which PostgreSQL would parse again.
+    pub fn players(&self) -> Value {
+        json!({ "id": self.id, "ended_unix_s": self.ended_unix_s, "players": self.players })
+    }
+
     /// The greater of two versions of a match prevails.
     fn rank(&self) -> u64 {
         self.cut_off_turns.map_or(u64::MAX, u64::from)
