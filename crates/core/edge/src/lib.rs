@@ -43,7 +43,7 @@ use client::{advice, alternatives, conn, standby, table};
 use ironfield_protocol::beat::BeatTimer;
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_protocol::{CellId, NodeId, Time};
-use overload::{capacity, debts, gate, pairing, scheduler, strain};
+use overload::{capacity, debts, door, gate, pairing, scheduler, strain};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use upstream::{connection, routing, verdicts};
@@ -56,6 +56,7 @@ pub struct Edge {
 
     conns: table::Conns,
     scheduler: scheduler::Scheduler,
+    door: door::Door,
     gate: gate::Gate,
     /// The connection that the driver is reading, and since when.
     reading: Option<(ConnId, Time)>,
@@ -88,6 +89,8 @@ pub struct Edge {
     rehoming: Vec<(ConnId, u64, NodeId)>,
     /// How many of the turns written to players were old ones, which are no lasting load.
     turns_caught_up: u64,
+    /// How many of the turns received were for feeds that had only spectators.
+    turns_for_spectators: u64,
     advice: advice::Advice,
     lines: client::lines::Lines,
     draining: bool,
@@ -105,6 +108,7 @@ impl Edge {
             unix_s: 0,
             conns: table::Conns::with_capacity(settings.clients_max),
             scheduler: scheduler::Scheduler::new(settings.budgets),
+            door: door::Door::default(),
             gate: gate::Gate::default(),
             reading: None,
             lingering: BTreeSet::new(),
@@ -128,6 +132,7 @@ impl Edge {
             alternatives: alternatives::Alternatives::default(),
             rehoming: Vec::new(),
             turns_caught_up: 0,
+            turns_for_spectators: 0,
             advice: advice::Advice::default(),
             lines: Default::default(),
             draining: false,
