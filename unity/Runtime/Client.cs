@@ -11,7 +11,7 @@ namespace Ironfield
     public sealed unsafe partial class Client : IDisposable
     {
         private readonly ClientHandle handle;
-        private readonly Callbacks lazyStates = new Callbacks { Save = encode => ((Func<byte[]>)encode)() };
+        private readonly Callbacks lazyStates = new Callbacks { Save = encode => ((Func<byte[]>)encode)(), CallsAreIndependent = true };
 
         /// <summary>Starts joining a match, with a pass exactly as the HTTP API gave it.</summary>
         /// <exception cref="IronfieldException">The pass or the options are not valid.</exception>
@@ -158,14 +158,21 @@ namespace Ironfield
 
         /// <summary>
         /// The same, but the client keeps a function instead of the bytes. That saves memory if a world is much smaller
-        /// than its bytes. It must return the same bytes every time, and not use the client. If it throws in a later call,
-        /// <see cref="TryNextRequest"/> passes that on.
+        /// than its bytes. It must return the same bytes every time, and not use the client. If it throws in this call,
+        /// nothing is saved. If it throws in a later one, the room asks another player, and <see cref="TryNextRequest"/> passes that on.
         /// </summary>
         public void SaveLazily(uint turn, ulong hash, Func<byte[]> encode)
         {
             if (encode == null) throw new ArgumentNullException(nameof(encode));
-            Native.ironfield_save_lazily(handle, turn, hash, lazyStates.Lend(encode), Callbacks.SaveWorld, Callbacks.DestroyWorld);
-            lazyStates.Rethrow();
+            // The library vouches for whatever its first call gets, so that call must not be able to fail.
+            byte[] first = encode() ?? throw new InvalidOperationException("The function given to SaveLazily returned null instead of the world's bytes.");
+            Func<byte[]> state = () =>
+            {
+                byte[] bytes = first ?? encode();
+                first = null;
+                return bytes;
+            };
+            Native.ironfield_save_lazily(handle, turn, hash, lazyStates.Lend(state), Callbacks.SaveWorld, Callbacks.DestroyWorld);
         }
 
         /// <summary>Answers a <c>Restore</c> request with the world's hash, or null if it did not load.</summary>

@@ -39,6 +39,9 @@ namespace Ironfield
         public Func<byte[], object> Load;
         public Func<object, byte[]> Outcome;
 
+        /// <summary>Whether the game is called even while an exception waits for <see cref="Rethrow"/>.</summary>
+        public bool CallsAreIndependent;
+
         private ExceptionDispatchInfo thrown;
 
         [UnmanagedFunctionPointer(CallingConvention.Cdecl)] private delegate void* BeginFunction(void* context, NativeSpec* spec);
@@ -94,11 +97,11 @@ namespace Ironfield
             var lent = (Tuple<Callbacks, object>)GCHandle.FromIntPtr((IntPtr)pointer).Target;
             try
             {
-                if (lent.Item1.thrown == null) return function(lent.Item1, lent.Item2);
+                if (lent.Item1.thrown == null || lent.Item1.CallsAreIndependent) return function(lent.Item1, lent.Item2);
             }
             catch (Exception exception)
             {
-                lent.Item1.thrown = ExceptionDispatchInfo.Capture(exception);
+                lent.Item1.thrown = lent.Item1.thrown ?? ExceptionDispatchInfo.Capture(exception);
             }
             return default(T);
         }

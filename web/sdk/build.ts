@@ -16,8 +16,9 @@ const OUT = join(ROOT, "web/sdk/core");
 
 // The flags are unstable, and scripts/tool pins the compiler that takes them. They leave out the text of
 // panics, which a page never sees, and a sixth of the size with it (journal/one-client.md).
-const RUSTFLAGS =
-  "-Zunstable-options -Cpanic=immediate-abort -Zfmt-debug=none -Zlocation-detail=none";
+const SMALL = "-Zunstable-options -Cpanic=immediate-abort -Zfmt-debug=none -Zlocation-detail=none";
+// Node 20 aborts if it deoptimises a function during a call into WebAssembly that returns a reference.
+const RUSTFLAGS = `${SMALL} -Ctarget-feature=-reference-types`;
 const CARGO = [
   ...["rustc", "--quiet", "--locked", "--package=ironfield-client-wasm", "--crate-type=cdylib"],
   ...["--profile=wasm", "--target=wasm32-unknown-unknown", `--target-dir=${TARGET}`],

@@ -45,3 +45,25 @@ test("bad settings, seats and conditions are refused", (t) => {
   for (const bad of [{ roundTripMs: -1 }, { jitterMs: NaN }, { lossPercent: 101 }])
     assert.throws(() => client.imitate(bad), RangeError);
 });
+
+test("an outvoted game is promised no reload, and the match ends once its clients have gone", async (t) => {
+  const first = LocalClient.start({ seats: 3, turnHz: 50 });
+  const clients = [first, first.join(1), first.join(2)];
+  t.after(() => clients.forEach((it) => it.close()));
+  const runners = clients.map(
+    (it, seat) => new Runner(it, { ...hearing, hash: () => BigInt(seat >> 1) }),
+  );
+  const notices: string[] = [];
+  const playUntil = (what: string, holds: () => boolean) =>
+    until(what, () => {
+      runners.forEach((it) => it.advance());
+      for (let notice; (notice = clients[2]!.nextNotice());) notices.push(notice.kind);
+      return holds();
+    });
+  await playUntil("the last is told", () => notices.includes("out_of_sync"));
+  assert.ok(!notices.includes("resyncing"));
+  first.leave();
+  await playUntil("the first has left", () => first.isOver);
+  clients.slice(1).forEach((it) => it.close());
+  assert.ok(readReplay(first.replay()).result);
+});

@@ -31,7 +31,7 @@ pub const WINDOW_REPORTS: usize = 8192;
 /// rest, so a saved input shows that every report before it is saved. A whole window takes a second
 /// at most, whatever the rate, because an input must be saved within two.
 pub fn reports_per_turn(period: Duration) -> usize {
-    (WINDOW_REPORTS * period.as_micros() as usize).div_ceil(1_000_000).max(512)
+    (WINDOW_REPORTS as u64 * period.as_micros() as u64).div_ceil(1_000_000).max(512) as usize
 }
 
 /// The most turns that a player may play before it sends the hash report for an earlier one.

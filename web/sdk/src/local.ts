@@ -50,7 +50,8 @@ export class LocalClient extends Client {
     private readonly sockets = new Set<LocalSocket>(),
   ) {
     const dial = (): Socket => new LocalSocket(match, sockets) as unknown as Socket;
-    super(match.pass(seat) as Pass, { ...options, webTransport: false, dial });
+    // The match keeps no snapshot that a game could reload.
+    super(match.pass(seat) as Pass, { ...options, resync: false, webTransport: false, dial });
   }
 
   /**
@@ -72,6 +73,12 @@ export class LocalClient extends Client {
   /** Returns the match so far, as a file for `readReplay`. Once the match has ended, that has its result too. */
   replay(): Uint8Array {
     return this.match.replay();
+  }
+
+  /** Stops for good. Once every client has left or been closed, the match ends. */
+  override close(): void {
+    super.close();
+    this.match.closeSeat(this.seat!);
   }
 
   /** Closes the turns that are due, and then does what any client's `nextRequest` does. */

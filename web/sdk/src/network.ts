@@ -112,7 +112,12 @@ export class Network {
       return lose(dialed, String(error));
     }
     const tell = (act: (now: number) => void): unknown => this.sockets.has(id) && this.call(act);
-    const receive = (bytes: Uint8Array): unknown => tell((now) => session.received(now, id, bytes));
+    const receive = (bytes: Uint8Array, isCopy = false): unknown =>
+      tell((now) => {
+        session.noteSource(now, id, isCopy);
+        // Bytes that have come before may have been long on their way, and are no sign of life.
+        if (bytes.length > 0) session.received(now, id, bytes);
+      });
     const datagrams = this.asksForWebTransport ? new Datagrams(receive) : null;
     const connection: Connection = { url, socket, datagrams, unsent: [] };
     this.sockets.set(id, connection);

@@ -27,8 +27,8 @@ export class Datagrams {
   private generation = 0;
   private timer: ReturnType<typeof setTimeout> | undefined;
 
-  /** `receive` is given each byte of the edge's stream once, in order. */
-  constructor(private readonly receive: (bytes: Uint8Array) => void) {}
+  /** `receive` is given each byte of the edge's stream once, in order. It is called for each message, even with none. */
+  constructor(private readonly receive: (bytes: Uint8Array, isCopy: boolean) => void) {}
 
   get isOpen(): boolean {
     return this.open !== null;
@@ -37,7 +37,7 @@ export class Datagrams {
   /** Takes a message of the WebSocket's. A text is the offer of a session. */
   read(message: string | Uint8Array): void {
     if (typeof message === "string") void this.run(message);
-    else this.deliver(this.copies.readMessage(message));
+    else this.receive(this.copies.readMessage(message), false);
   }
 
   write(bytes: Uint8Array): void {
@@ -59,11 +59,6 @@ export class Datagrams {
     for (const datagram of datagrams) this.open?.writer.write(datagram).catch(() => {});
   }
 
-  /** Bytes that have come before may have been long on their way, and are no sign of life. */
-  private deliver(bytes: Uint8Array): void {
-    if (bytes.length > 0) this.receive(bytes);
-  }
-
   private async run(offer: string): Promise<void> {
     this.close();
     const { generation } = this;
@@ -76,7 +71,8 @@ export class Datagrams {
       const datagram = await reader.read().catch(() => null);
       if (this.open !== open) return;
       if (!datagram?.value) return this.close();
-      this.deliver(this.copies.readDatagram(performance.now(), datagram.value));
+      const bytes = this.copies.readDatagram(performance.now(), datagram.value);
+      if (bytes.length > 0) this.receive(bytes, true);
     }
   }
 }

@@ -1,12 +1,17 @@
 //! What drives a session: the SDK's sockets, or the game's.
 
 use ironfield_client::protocol::Time;
-use ironfield_client::{Client, Notice, Request, Session};
+use ironfield_client::{Client, JoinWarning, Notice, Request, Session};
 use std::time::{Duration, Instant};
 
 pub enum Driver {
     Client(Box<Client>),
-    OwnSockets { session: Box<Session>, started: Instant },
+    OwnSockets {
+        session: Box<Session>,
+        started: Instant,
+        join_warning: JoinWarning,
+        last_error: String,
+    },
 }
 
 impl From<Client> for Driver {
@@ -17,7 +22,12 @@ impl From<Client> for Driver {
 
 impl From<Session> for Driver {
     fn from(session: Session) -> Driver {
-        Driver::OwnSockets { session: session.into(), started: Instant::now() }
+        Driver::OwnSockets {
+            session: session.into(),
+            started: Instant::now(),
+            join_warning: JoinWarning::new(Time::ZERO),
+            last_error: String::new(),
+        }
     }
 }
 
@@ -32,8 +42,12 @@ impl Driver {
     pub fn with_session<T>(&mut self, call: impl FnOnce(&mut Session, Time) -> T) -> T {
         match self {
             Driver::Client(client) => client.with_session(call),
-            Driver::OwnSockets { session, started } => {
-                call(session, Time::ZERO + started.elapsed())
+            Driver::OwnSockets { session, started, last_error, .. } => {
+                let outcome = call(session, Time::ZERO + started.elapsed());
+                if let Some((conn, why)) = session.take_setback() {
+                    *last_error = format!("stream {}: {why}", conn.0);
+                }
+                outcome
             }
         }
     }
@@ -51,7 +65,9 @@ impl Driver {
     pub fn next_notice(&mut self) -> Option<Notice> {
         match self {
             Driver::Client(client) => client.next_notice(),
-            Driver::OwnSockets { session, .. } => session.next_notice(),
+            Driver::OwnSockets { session, started, join_warning, .. } => {
+                join_warning.next_notice(Time::ZERO + started.elapsed(), session)
+            }
         }
     }
 
@@ -66,7 +82,11 @@ impl Driver {
     }
 
     pub fn last_error(&self) -> String {
-        let Driver::Client(client) = self else { return String::new() };
-        client.last_error().map(ToString::to_string).unwrap_or_default()
+        match self {
+            Driver::Client(client) => {
+                client.last_error().map(ToString::to_string).unwrap_or_default()
+            }
+            Driver::OwnSockets { last_error, .. } => last_error.clone(),
+        }
     }
 }

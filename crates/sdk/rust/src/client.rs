@@ -6,8 +6,8 @@ mod local;
 
 use crate::socket::{Dialer, Sockets};
 use crate::{
-    Config, Notice, Request, SavedState, SendError, Session, Signal, SignalError, Stats, Transport,
-    Trust, WrongPass,
+    Config, JoinWarning, Notice, Request, SavedState, SendError, Session, Signal, SignalError,
+    Stats, Transport, Trust, WrongPass,
 };
 use ironfield_protocol::Pass;
 use ironfield_protocol::{InputSeq, MatchSpec, Seat, SeatSet, StateHash, Time, TurnNumber};
@@ -17,10 +17,6 @@ use std::time::{Duration, Instant};
 
 /// How often the network is polled while requests keep coming, as they do when catching up.
 const NETWORK_EVERY: Duration = Duration::from_millis(5);
-
-/// A client that has not joined after this long gives `Notice::Interrupted`, so that a wrong
-/// address or certificate does not go unnoticed.
-const JOIN_WARNING_AFTER: Duration = Duration::from_secs(3);
 
 /// Settings for [`Client::connect`]. Every one has a default.
 #[derive(Clone, Debug, Default)]
@@ -43,8 +39,7 @@ pub struct Client {
     network: Network,
     started: Instant,
     polled: Time,
-    /// When to warn that the client has not joined yet.
-    overdue_at: Time,
+    join_warning: JoinWarning,
 }
 
 #[cfg_attr(feature = "local", expect(clippy::large_enum_variant, reason = "most have sockets"))]
@@ -78,8 +73,8 @@ impl Client {
 
     fn start(session: Session, network: Network, started: Instant) -> Client {
         let polled = Time::ZERO + started.elapsed();
-        let overdue_at = polled + JOIN_WARNING_AFTER;
-        let mut client = Client { session, network, started, polled, overdue_at };
+        let join_warning = JoinWarning::new(polled);
+        let mut client = Client { session, network, started, polled, join_warning };
         client.poll_network(Duration::ZERO);
         client
     }
@@ -115,11 +110,7 @@ impl Client {
 
     /// Returns the oldest unread notice. If thousands go unread, the oldest are dropped.
     pub fn next_notice(&mut self) -> Option<Notice> {
-        if self.session.spec().is_none() && !self.is_over() && self.polled >= self.overdue_at {
-            self.overdue_at = Time::NEVER;
-            return Some(Notice::Interrupted);
-        }
-        self.session.next_notice()
+        self.join_warning.next_notice(self.polled, &mut self.session)
     }
 
     /// Blocks until there may be a request or a notice, or for `timeout` at most. It is for

@@ -1,6 +1,7 @@
 //! A snapshot that is being downloaded. The server has verified it, and the client verifies it
 //! again.
 
+use crate::packing::packed_len_max;
 use ironfield_protocol::client::SnapshotHeader;
 
 pub(crate) struct Download {
@@ -11,9 +12,9 @@ pub(crate) struct Download {
 impl Download {
     /// Starts a download. Returns `None` if the header is over the match's size limit.
     pub fn new(header: SnapshotHeader, state_bytes_max: u32) -> Option<Download> {
-        let packed_max = lz4_flex::block::get_maximum_output_size(state_bytes_max as usize);
+        let packed_max = packed_len_max(state_bytes_max as usize);
         let fits = header.claim.len <= state_bytes_max && header.packed_len as usize <= packed_max;
-        fits.then(|| Download { header, packed: Vec::new() })
+        fits.then(|| Download { header, packed: Vec::with_capacity(header.packed_len as usize) })
     }
 
     /// Adds a chunk, and returns whether it was the last one.

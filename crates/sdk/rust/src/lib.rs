@@ -22,12 +22,14 @@ mod download;
 mod hedge;
 mod imitation;
 mod jitter;
+mod join_warning;
 #[cfg(feature = "local")]
 mod local;
 mod notice;
 mod outbox;
 mod output;
 mod pacing;
+mod packing;
 mod playback;
 mod prediction;
 pub mod protocol;
@@ -50,6 +52,7 @@ pub use caches::Fetch;
 pub use determinism::{Game, Nondeterminism, check_determinism};
 pub use imitation::Conditions;
 pub use ironfield_protocol::parts::PartsError;
+pub use join_warning::JoinWarning;
 #[cfg(feature = "local")]
 pub use local::{LocalError, LocalMatch};
 pub use notice::{Failure, Notice, SendError, Stats, WrongPass};

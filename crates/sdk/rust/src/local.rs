@@ -51,6 +51,8 @@ pub struct LocalMatch {
     /// The seats that have been given a pass, and those of them whose game has loaded.
     taken: SeatSet,
     ready: SeatSet,
+    /// The seats whose client has gone for good.
+    closed: SeatSet,
     conns: Vec<Conn>,
     conns_opened: u64,
 }
@@ -81,6 +83,7 @@ impl LocalMatch {
             due: Time::ZERO,
             taken: SeatSet::EMPTY,
             ready: SeatSet::EMPTY,
+            closed: SeatSet::EMPTY,
             conns: Vec::new(),
             conns_opened: 0,
         })
@@ -115,8 +118,25 @@ impl LocalMatch {
         for seat in self.conns.extract_if(.., |it| it.id == conn.0).filter_map(|it| it.seat) {
             self.sequencer.detach(self.clock, seat);
         }
-        // Clients that have left make no more calls, and the replay must still get its end.
-        if self.conns.is_empty() && self.sequencer.departed().covers(self.taken) {
+        self.end_if_deserted();
+    }
+
+    /// Says that a seat's client has gone for good, after its connections were closed.
+    pub fn close_seat(&mut self, seat: Seat) {
+        self.closed.insert(seat);
+        self.end_if_deserted();
+    }
+
+    /// Clients that have left or been closed make no more calls, and the replay must still get its end.
+    fn end_if_deserted(&mut self) {
+        let staying = self.taken - self.sequencer.departed();
+        if self.conns.is_empty() && self.closed.covers(staying) && !self.room.is_ended() {
+            for seat in staying.iter() {
+                // The room hears only a seat that is connected.
+                self.sequencer.attach(self.clock, seat);
+                self.sequencer.act(self.clock, seat, Action::Leave);
+                self.sequencer.detach(self.clock, seat);
+            }
             (0..ENDING_S_MAX * u32::from(self.room.spec().turn_hz)).for_each(|_| self.close_turn());
         }
     }

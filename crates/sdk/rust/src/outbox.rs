@@ -277,11 +277,20 @@ impl Outbox {
         }
     }
 
-    /// Reports every waiting input as lost, because the match's last turn has arrived.
-    pub fn abandon(&mut self, out: &mut Output) {
-        while let Some(Pending { seq, .. }) = self.pop_input() {
-            out.notify(Notice::InputLost { seq });
+    /// Reports the waiting inputs as lost, because no more turns will arrive. One that may be in the `missed`
+    /// turns goes on waiting, since nothing true can be said of it.
+    pub fn abandon(&mut self, missed: Range<TurnNumber>, out: &mut Output) {
+        let is_lost =
+            |it: &Pending| it.first_turn.is_none_or(|it| it.max(missed.start) >= missed.end);
+        for inputs in [&mut self.former_inputs, &mut self.inputs] {
+            inputs
+                .iter()
+                .filter(|it| is_lost(it))
+                .for_each(|it| out.notify(Notice::InputLost { seq: it.seq }));
+            inputs.retain(|it| !is_lost(it));
         }
+        self.input_bytes = self.inputs.iter().map(|it| it.payload.len()).sum();
+        (self.inputs_sent, self.bytes_sent) = (0, 0);
     }
 
     fn pop_input(&mut self) -> Option<Pending> {

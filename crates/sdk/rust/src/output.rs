@@ -14,6 +14,10 @@ const NOTICES_MAX: usize = 4096;
 /// never reads them reaches this.
 const TRACES_MAX: usize = 1 << 20;
 
+/// No message joins a write that is this long. An owner may send each as one WebSocket message, and an edge
+/// hangs up on one of over 128 KiB.
+const WRITE_BYTES_FULL: usize = 64 << 10;
+
 /// Identifies one connection. A session never uses the same id twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnId(pub u64);
@@ -32,7 +36,7 @@ pub enum Effect {
     Send {
         /// The connection.
         conn: ConnId,
-        /// The bytes to add to its stream.
+        /// The bytes to add to its stream. They are few enough for one WebSocket message.
         bytes: Vec<u8>,
     },
     /// Close a connection.
@@ -93,7 +97,11 @@ impl Output {
     /// Messages that are made together leave in one write.
     fn append(&mut self, conn: ConnId, write: impl FnOnce(&mut Vec<u8>)) {
         match self.effects.back_mut() {
-            Some(Effect::Send { conn: last, bytes }) if *last == conn => write(bytes),
+            Some(Effect::Send { conn: last, bytes })
+                if *last == conn && bytes.len() < WRITE_BYTES_FULL =>
+            {
+                write(bytes)
+            }
             _ => {
                 let mut bytes = Vec::with_capacity(96);
                 write(&mut bytes);

@@ -147,6 +147,11 @@ impl Playback {
         }
     }
 
+    /// Frees what waits for a game that will ask for no more.
+    pub fn discard_waiting(&mut self) {
+        (self.request, self.turns, self.waiting_bytes) = (None, VecDeque::new(), 0);
+    }
+
     pub fn turns_waiting(&self) -> usize {
         self.turns.len()
     }

@@ -74,7 +74,9 @@ impl SavedStates {
         self.states.iter().map(|(claim, _)| u64::from(claim.len)).sum()
     }
 
-    pub fn get(&self, turn: TurnNumber) -> Option<&SavedState> {
-        self.states.iter().find(|(claim, _)| claim.turn == turn).map(|(_, state)| state)
+    /// The bytes of a state, unless it is not kept, or its function has failed and so given none.
+    pub fn get(&self, turn: TurnNumber) -> Option<Cow<'_, [u8]>> {
+        let (claim, state) = self.states.iter().find(|(claim, _)| claim.turn == turn)?;
+        Some(state.bytes()).filter(|bytes| !bytes.is_empty() || claim.len == 0)
     }
 }

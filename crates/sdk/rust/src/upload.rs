@@ -5,6 +5,7 @@
 //! up.
 
 use crate::output::{ConnId, Output};
+use crate::packing::pack;
 use crate::saved_states::SavedStates;
 use crate::trace::Trace;
 use ironfield_protocol::client::{Action, ClientMessage};
@@ -111,13 +112,11 @@ impl Uploads {
         saved_states: &SavedStates,
         out: &mut Output,
     ) {
-        let Some(state) = saved_states.get(turn) else {
+        let Some(bytes) = saved_states.get(turn) else {
             return out.act(now, conn, Action::CannotUpload { turn });
         };
-        let bytes = state.bytes();
         out.trace(now, || Trace::Uploaded { turn, digest: Digest::of(&bytes) });
-        self.transfer =
-            Some(Transfer { turn, packed: lz4_flex::block::compress(&bytes), offset: 0 });
+        self.transfer = Some(Transfer { turn, packed: pack(&bytes), offset: 0 });
     }
 }
 

@@ -1,4 +1,4 @@
-//! Local matches, and the imitated network in front of one. All but the first test run in simulated time.
+//! Local matches, and the imitated network in front of one. The tests that use a `Table` run in simulated time.
 
 use ironfield_client::protocol::replay::{BODY_BYTES_MAX, Codec, Replay};
 use ironfield_client::protocol::turn::{Event, Turn};
@@ -306,5 +306,55 @@ fn no_input_is_lost_while_the_imitated_path_changes_under_predicting_players() {
         table.imitate(Conditions::default());
         table.run(20_000);
         table.finish();
+    }
+}
+
+/// Polls local clients until `is_done`, and returns the notices of the last. Its world is wrong if `has_bug`.
+fn poll(
+    clients: &mut [Client],
+    has_bug: bool,
+    is_done: impl Fn(&[Client], &[Notice]) -> bool,
+) -> Vec<Notice> {
+    let (mut notices, last) = (Vec::new(), clients.len() - 1);
+    while !is_done(clients, &notices) {
+        for (at, client) in clients.iter_mut().enumerate() {
+            client.wait(ms(5));
+            while let Some(request) = client.next_request() {
+                let mut world = Tally(u64::from(has_bug && at == last));
+                client.with_session(|session, now| perform(&mut world, request, session, now));
+            }
+        }
+        notices.extend(std::iter::from_fn(|| clients[last].next_notice()));
+    }
+    notices
+}
+
+fn local_clients(seats: u8) -> Vec<Client> {
+    let mut clients = vec![Client::local(spec(seats), Config::default()).unwrap()];
+    (1..seats).for_each(|seat| clients.push(clients[0].join_local(Seat(seat)).unwrap()));
+    clients
+}
+
+#[test]
+fn a_local_game_that_is_outvoted_is_told_and_promised_no_reload() {
+    let is_told =
+        |notices: &[Notice]| notices.iter().any(|it| matches!(it, Notice::OutOfSync { .. }));
+    let notices = poll(&mut local_clients(3), true, |_, notices| is_told(notices));
+    assert!(!notices.contains(&Notice::Resyncing), "{notices:?}");
+}
+
+#[test]
+fn a_local_match_ends_once_each_client_has_left_or_been_dropped_in_either_order() {
+    for bot_goes_first in [false, true] {
+        let mut clients = local_clients(2);
+        poll(&mut clients, false, |clients, _| clients[1].played_turns() > 2);
+        if bot_goes_first {
+            clients.pop();
+        }
+        clients[0].leave();
+        poll(&mut clients, false, |clients, _| clients[0].is_over());
+        clients.truncate(1);
+        let replay = clients[0].local_replay().unwrap();
+        assert!(replay.is_complete() && replay.result().is_some());
     }
 }

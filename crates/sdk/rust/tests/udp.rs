@@ -29,12 +29,17 @@ struct Rig {
     welcomed: Vec<Handle>,
     link: Link,
     hears: bool,
+    answers_dials: bool,
     speaks: bool,
     sends_turns: bool,
 }
 
 impl Rig {
     fn new() -> Rig {
+        Rig::with_standby(false)
+    }
+
+    fn with_standby(standby: bool) -> Rig {
         let udp = UdpSocket::bind("127.0.0.1:0").unwrap();
         let tls = TcpListener::bind("127.0.0.1:0").unwrap();
         udp.set_nonblocking(true).and(tls.set_nonblocking(true)).unwrap();
@@ -59,7 +64,7 @@ impl Rig {
         let (poll, trust) = (Poll::new().unwrap(), Trust::from_pem(pem).unwrap());
         let secrets = vec![SECRET];
         let config = ServerConfig { secrets, node: 1, shard: 0, shards: 1, connections_max: 64 };
-        let options = Config { from_seed: true, standby: false, ..Config::default() };
+        let options = Config { from_seed: true, standby, ..Config::default() };
         Rig {
             now: Time::ZERO,
             session: Session::new(Time::ZERO, pass, options),
@@ -73,6 +78,7 @@ impl Rig {
             welcomed: Vec::new(),
             link: Link::genesis(&MatchSpec::default()),
             hears: true,
+            answers_dials: true,
             speaks: true,
             sends_turns: true,
         }
@@ -108,7 +114,10 @@ impl Rig {
             }
         }
         while let Some(caller) = self.server.next_caller() {
-            self.server.answer(now, caller);
+            match self.answers_dials {
+                true => _ = self.server.answer(now, caller),
+                false => self.server.ignore(caller),
+            }
         }
         while let Some(event) = self.server.next_event() {
             let Event::Opened(handle) = event else { continue };
@@ -193,4 +202,30 @@ fn a_slow_game_notices_that_its_edge_has_hung_up() {
     rig.server.abort(rig.now, handle);
     rig.play(20);
     assert!(rig.welcomed.len() > welcomes && rig.session.edge().is_some());
+}
+
+/// That is how an edge behaves once the client's datagram key has been retired.
+#[test]
+fn a_move_tries_tls_once_a_dial_over_udp_has_had_no_answer_while_the_old_connection_worked() {
+    for answers_dials in [false, true] {
+        let mut rig = Rig::new();
+        rig.play(20);
+        rig.answers_dials = answers_dials;
+        rig.say(rig.welcomed[0], &ServerMessage::Move { edges: vec![] });
+        rig.play(14);
+        assert_eq!(rig.tls_dials.len(), usize::from(!answers_dials));
+    }
+}
+
+#[test]
+fn a_standby_tries_tls_after_such_a_dial_unless_the_cell_is_congested() {
+    for is_congested in [false, true] {
+        let mut rig = Rig::with_standby(true);
+        rig.play(5);
+        rig.answers_dials = false;
+        rig.say(rig.welcomed[0], &ServerMessage::Advice { is_congested, down: vec![] });
+        // Each of the two dials comes within 10 s, and the first is given 3 s.
+        rig.play(240);
+        assert_eq!(rig.tls_dials.is_empty(), is_congested);
+    }
 }

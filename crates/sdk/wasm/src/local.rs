@@ -36,6 +36,11 @@ impl LocalMatch {
         self.0.close(ConnId(conn));
     }
 
+    #[wasm_bindgen(js_name = closeSeat)]
+    pub fn close_seat(&mut self, seat: u8) {
+        self.0.close_seat(Seat(seat));
+    }
+
     pub fn write(&mut self, conn: u64, bytes: &[u8]) {
         self.0.write(ConnId(conn), bytes);
     }

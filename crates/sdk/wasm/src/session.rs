@@ -100,6 +100,11 @@ impl Session {
         self.0.received(at(now), conn(id), bytes);
     }
 
+    #[wasm_bindgen(js_name = noteSource)]
+    pub fn note_source(&mut self, now: f64, id: u32, is_copy: bool) {
+        self.0.note_source(at(now), conn(id), is_copy);
+    }
+
     pub fn closed(&mut self, now: f64, id: u32) {
         self.0.closed(at(now), conn(id));
     }
@@ -179,8 +184,9 @@ impl Session {
         reported.map_err(|error| js_sys::RangeError::new(&error.to_string()).into())
     }
 
-    pub fn save(&mut self, now: f64, turn: u32, hash: u64, state: Vec<u8>) {
-        self.0.save(at(now), turn, hash.into(), state);
+    /// Keeps `state`, which must not change. It stays outside the module's memory, where all clients share 4 GiB.
+    pub fn save(&mut self, now: f64, turn: u32, hash: u64, state: js_sys::Uint8Array) {
+        self.0.save(at(now), turn, hash.into(), core::SavedState::lazy(move || state.to_vec()));
     }
 
     pub fn send(&mut self, now: f64, payload: &[u8]) -> Result<u32, JsValue> {

@@ -15,13 +15,14 @@ impl Client {
     pub fn local(spec: MatchSpec, config: Config) -> Result<Client, LocalError> {
         let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let shared = Arc::new(Mutex::new(LocalMatch::new(spec, unix_s)?));
-        Link { shared, config, conns: Vec::new() }.join(Seat(0), Instant::now())
+        // The match keeps no snapshot that a game could reload.
+        Link::join(shared, Config { resync: false, ..config }, Seat(0), Instant::now())
     }
 
     /// Returns a client for another seat of this local match, for a bot or for a second player at this screen.
     pub fn join_local(&self, seat: Seat) -> Result<Client, LocalError> {
         let Link { shared, config, .. } = self.link()?;
-        Link { shared: shared.clone(), config: *config, conns: Vec::new() }.join(seat, self.started)
+        Link::join(shared.clone(), *config, seat, self.started)
     }
 
     /// Returns the replay of this local match so far. Once the match has ended, that has its result too.
@@ -39,6 +40,7 @@ impl Client {
 pub(super) struct Link {
     shared: Arc<Mutex<LocalMatch>>,
     config: Config,
+    seat: Seat,
     /// Each connection, as the session and as the match name it.
     conns: Vec<(ConnId, ConnId)>,
 }
@@ -48,10 +50,16 @@ impl Link {
         self.shared.lock().expect("no client of the match has panicked")
     }
 
-    fn join(self, seat: Seat, started: Instant) -> Result<Client, LocalError> {
-        let pass = self.lock().pass(seat)?;
-        let session = Session::new(Time::ZERO + started.elapsed(), pass, self.config);
-        Ok(Client::start(session, Network::Local(self), started))
+    fn join(
+        shared: Arc<Mutex<LocalMatch>>,
+        config: Config,
+        seat: Seat,
+        started: Instant,
+    ) -> Result<Client, LocalError> {
+        let pass = shared.lock().expect("no client of the match has panicked").pass(seat)?;
+        let session = Session::new(Time::ZERO + started.elapsed(), pass, config);
+        let link = Link { shared, config, seat, conns: Vec::new() };
+        Ok(Client::start(session, Network::Local(link), started))
     }
 
     pub fn wait(&self, now: Time, timeout: Duration) {
@@ -98,6 +106,7 @@ impl Drop for Link {
     fn drop(&mut self) {
         if let Ok(mut local) = self.shared.lock() {
             self.conns.iter().for_each(|it| local.close(it.1));
+            local.close_seat(self.seat);
         }
     }
 }

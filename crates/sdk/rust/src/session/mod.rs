@@ -3,6 +3,7 @@
 //! This file manages the connections and timers. `receive` handles an edge's messages, `failover`
 //! uses the standby connection, `viewer` watches a broadcast, and `play` faces the game.
 
+mod copies;
 mod failover;
 mod guess;
 #[cfg(feature = "test-hooks")]
@@ -160,6 +161,8 @@ pub struct Session {
     chain_breaks: u8,
     /// If the match was cut off, how many turns were kept. The game is told once it has played all that came.
     cut_off_at: Option<TurnNumber>,
+    /// Since when only copies have come on a browser's connection, with no sign that its edge hears it.
+    copied_since: Option<(ConnId, Time)>,
     route: Route,
     standby: Standby,
     hedge: Hedge,
@@ -216,6 +219,7 @@ impl Session {
             rejections: 0,
             chain_breaks: 0,
             cut_off_at: None,
+            copied_since: None,
             standby: Standby::new(&pass.edges, pass.seat.is_some(), seed),
             hedge: Hedge::default(),
             route: match config.browser {
@@ -348,6 +352,10 @@ impl Session {
     /// The session then moves, though turns keep coming. Only UDP needs this: a stream would stop.
     pub fn set_unheard_from(&mut self, at: Time) {
         self.route.unheard_from = at;
+    }
+
+    pub(crate) fn is_congested(&self) -> bool {
+        self.route.is_congested || !self.route.patience.is_zero()
     }
 
     pub(crate) fn is_unheard(&self, now: Time) -> bool {
@@ -523,6 +531,17 @@ impl Session {
     pub fn close(&mut self) {
         self.state = SessionState::Ended;
         self.close_all();
+        self.free_buffers();
+    }
+
+    /// Frees all that is large, for a session that cannot go on. A game may keep one for long, to show its result.
+    fn free_buffers(&mut self) {
+        (self.saved_states, self.uploads) = Default::default();
+        self.playback.discard_waiting();
+        self.resync.kept.iter_mut().for_each(|kept| kept.playback.discard_waiting());
+        if let Position::Undecided { download, .. } = &mut self.position {
+            *download = None;
+        }
     }
 
     /// Whether the session still uses the network. If not, it needs no [`tick`](Self::tick).

@@ -38,6 +38,7 @@ impl Session {
             self.flush(now);
         }
         if self.is_played_out() {
+            self.free_buffers();
             if let Some(turns) = self.cut_off_at.take() {
                 self.fail(Failure::CutOff { turns });
             } else {

@@ -1,5 +1,6 @@
 //! Handles an edge's messages. A turn reaches the game only if it continues the hash chain.
 
+use super::copies::HEARD_TOKEN;
 use super::{Position, Session, SessionState};
 use crate::download::Download;
 use crate::imitation::Arrival;
@@ -157,6 +158,7 @@ impl Session {
                 self.uploads.answered(now, self.route.round_trip(), self.jitter.mean);
             }
             ServerMessage::Pong { token: PROBE_TOKEN } => self.route.probe_answered(now, conn),
+            ServerMessage::Pong { token: HEARD_TOKEN } => self.edge_hears(conn),
             ServerMessage::Alive if welcomed => self.decline_if_slow(now),
             ServerMessage::Alive | ServerMessage::Pong { .. } => {}
             ServerMessage::Move { .. } | ServerMessage::Home { .. } if self.stays => {}
@@ -177,10 +179,10 @@ impl Session {
                 }
             }
             ServerMessage::Bye { why: CloseReason::Ended, detail }
-                if turns_kept(detail).is_some() =>
+                if let Some(kept) = turns_kept(detail) =>
             {
-                (self.state, self.cut_off_at) = (SessionState::Complete, turns_kept(detail));
-                self.close_all();
+                self.cut_off_at = Some(kept);
+                self.complete();
             }
             // The last turn ends the session, so this one has had turns that the match has lost.
             ServerMessage::Bye { why: CloseReason::Ended, .. } if welcomed => {
@@ -467,6 +469,8 @@ impl Session {
     fn complete(&mut self) {
         self.state = SessionState::Complete;
         self.close_all();
-        self.outbox.abandon(&mut self.out);
+        // The `Bye` of an abort may come without the turns that were kept.
+        let missed = self.received_turns()..self.cut_off_at.unwrap_or(0);
+        self.outbox.abandon(missed, &mut self.out);
     }
 }

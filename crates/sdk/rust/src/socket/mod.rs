@@ -38,6 +38,7 @@ struct Socket {
     target: Box<Target>,
     /// The stream, or `None` until the edge's name has been resolved.
     stream: Option<Box<dyn Stream>>,
+    dialed: Time,
     connected: bool,
     /// When it connected, if that was over UDP and it has brought no byte since.
     mute_since: Option<Time>,
@@ -224,6 +225,9 @@ impl Sockets {
     ) -> io::Result<()> {
         let mut target = Box::new(dialer.target(edge)?);
         self.context.forget_another_network(now);
+        if session.is_congested() {
+            self.context.udp.congested();
+        }
         // A standby is in no hurry, so it is not worth a TLS handshake at a busy edge.
         if session.is_standby(conn) && self.context.udp.is_working(now) {
             target.drop_fallback();
@@ -240,6 +244,7 @@ impl Sockets {
             token,
             target,
             stream,
+            dialed: now,
             connected: false,
             mute_since: None,
             turns_before: session.received_turns(),
@@ -283,7 +288,10 @@ impl Socket {
             self.connected = stream.is_connected()?;
             self.awake = self.connected;
             if self.connected {
-                self.mute_since = stream.is_udp().then_some(now);
+                if stream.is_udp() {
+                    self.mute_since = Some(now);
+                    context.udp.opened(now);
+                }
                 session.connected(now, self.conn);
             }
         }
@@ -391,6 +399,9 @@ impl Socket {
         }
         if !self.connected {
             dialer.unanswered(&self.target);
+            if self.stream.as_ref().is_some_and(|it| !it.is_answered()) {
+                context.udp.went_unanswered(self.dialed);
+            }
             if self.is_tls_only {
                 context.udp.stop_shunning();
             }

@@ -3,7 +3,8 @@
 //! A silent edge may be dead, busy, or behind a firewall that drops UDP. Only in the last case does
 //! TLS help. In the others it doubles the dials of thousands of clients just when the servers are
 //! struggling. So TLS is tried only when UDP has brought nothing from any edge for a while, or when it
-//! has brought bytes and then stalled, which no dead edge explains.
+//! has brought bytes and then stalled, which no dead edge explains. An old connection may also outlive
+//! its key, or a firewall's leave to open new ones. So after a dial that nobody answered, UDP only has a head start.
 
 use ironfield_protocol::Time;
 use std::time::Duration;
@@ -17,6 +18,13 @@ const PATIENCE_ONCE_HEARD: Duration = Duration::from_secs(2);
 /// A connection that brings nothing for this long after its handshake has been cut short. An edge
 /// answers any first message at once.
 const CUT_SHORT_AFTER: Duration = Duration::from_secs(2);
+
+/// While new connections are in doubt, a dial tries UDP alone for this long. A sound edge answers sooner, even
+/// if the first packet is lost.
+const PATIENCE_IN_DOUBT: Duration = Duration::from_millis(300);
+
+/// A dial that has no answer casts that doubt if another connection is heard this long after it began.
+const DOUBT_AFTER: Duration = Duration::from_millis(600);
 
 /// After a connection was not heard, dials race for this long, though its turns keep coming.
 const UNHEARD_RACE_FOR: Duration = Duration::from_secs(5);
@@ -42,7 +50,11 @@ pub(super) enum Plan {
 pub(super) struct UdpRecord {
     /// From when dials race both transports. It is `None` until the first dial.
     race_from: Option<Time>,
-    was_heard: bool,
+    last_heard: Option<Time>,
+    /// When a handshake last succeeded.
+    opened_at: Time,
+    /// Whether it may be that only old connections work.
+    is_in_doubt: bool,
     /// Whether a connection was cut short. UDP would win a race, so the next dial leaves it out.
     was_cut_short: bool,
     stalled_at: Option<Time>,
@@ -58,14 +70,17 @@ impl UdpRecord {
             || now < self.races_until
         {
             Plan::Race
+        } else if self.is_in_doubt {
+            Plan::RaceFrom(now + PATIENCE_IN_DOUBT)
         } else {
-            self.race_from.filter(|_| !self.was_heard).map_or(Plan::Udp, Plan::RaceFrom)
+            self.race_from.filter(|_| self.last_heard.is_none()).map_or(Plan::Udp, Plan::RaceFrom)
         }
     }
 
-    /// Whether UDP has brought bytes lately. Ask only once the session has joined.
+    /// Whether UDP has brought bytes lately, and should for a new connection too. Ask only once the session has joined.
     pub fn is_working(&self, now: Time) -> bool {
         !self.was_cut_short
+            && !self.is_in_doubt
             && now >= self.races_until.max(self.shunned_until)
             && self.race_from.is_some_and(|at| now < at)
     }
@@ -73,7 +88,23 @@ impl UdpRecord {
     /// Notes that a UDP connection has brought bytes.
     pub fn heard(&mut self, now: Time) {
         (self.race_from, self.was_cut_short) = (Some(now + PATIENCE_ONCE_HEARD), false);
-        self.was_heard = true;
+        self.last_heard = Some(now);
+    }
+
+    /// Notes that a UDP handshake has succeeded.
+    pub fn opened(&mut self, now: Time) {
+        (self.opened_at, self.is_in_doubt) = (now, false);
+    }
+
+    /// Notes that a dial over UDP has been given up without any answer.
+    pub fn went_unanswered(&mut self, dialed: Time) {
+        self.is_in_doubt |=
+            self.opened_at <= dialed && self.last_heard >= Some(dialed + DOUBT_AFTER);
+    }
+
+    /// Notes that the cell is congested, which explains a missing answer.
+    pub fn congested(&mut self) {
+        self.is_in_doubt = false;
     }
 
     /// Notes that a UDP connection which was welcomed is not heard, or has gone silent before any turn.

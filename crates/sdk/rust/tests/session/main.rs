@@ -1,5 +1,7 @@
 //! A session against scripted edges, in simulated time.
 
+mod aborts;
+mod copies;
 mod failover;
 mod inputs;
 mod long_path;
@@ -8,6 +10,7 @@ mod renewal;
 mod resync;
 mod rig;
 mod seats;
+mod sizes;
 mod smoothness;
 mod snapshots;
 mod standby;

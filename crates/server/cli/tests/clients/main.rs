@@ -4,6 +4,7 @@ mod compilers;
 mod engines;
 mod foreign;
 mod guide;
+mod states;
 
 use ironfield_loadtest::api::Api;
 use ironfield_loadtest::cluster::{Cluster, Launch};
