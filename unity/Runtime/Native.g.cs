@@ -217,7 +217,8 @@ namespace Ironfield
         /// <summary>
         ///  The same as `ironfield_save`, but the client keeps `world` instead of its bytes. That saves memory if a
         ///  world is much smaller than its bytes. `world` is a copy that no longer changes, so that `save` always writes
-        ///  the same. The client calls `save` now and perhaps in later calls, and at last `destroy`.
+        ///  the same. The client calls `save` now and perhaps in later calls, and at last `destroy`. It vouches for what the
+        ///  first call writes. A later call that fails should write nothing, and the room then asks another player.
         ///
         ///  # Safety
         ///

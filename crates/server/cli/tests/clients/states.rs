@@ -3,7 +3,9 @@
 use crate::compilers::{compile_csharp, csharp_command};
 use crate::start;
 use ironfield_loadtest::workload::Transport;
-use ironfield_protocol::client::{Action, ClientMessage, ServerMessage, SnapshotHeader, Welcome};
+use ironfield_protocol::client::{
+    Action, Aside, ClientMessage, ServerMessage, SnapshotHeader, Welcome,
+};
 use ironfield_protocol::lean::ActionReader;
 use ironfield_protocol::limits::CHUNK_BYTES_MAX;
 use ironfield_protocol::{Link, MatchSpec, Seat, frame};
@@ -63,6 +65,7 @@ fn actions(sent: &[u8]) -> Vec<Action<'_>> {
     let mut reader = ActionReader::default();
     let messages = frame::each(sent).map(|body| reader.read(body.unwrap()).unwrap());
     messages
+        .filter(|it| Aside::of(*it).is_none())
         .filter_map(|it| if let ClientMessage::Act(it) = it { Some(it) } else { None })
         .collect()
 }
