@@ -35,6 +35,10 @@ impl Host {
         if version < cell.register.decisions.version(host) {
             return Err(Refusal::Invalid(format!("a later command about host {host} came first")));
         }
+        // It has returned since the caller looked, and may have been given groups.
+        if !cell.is_silent(self.cx.now, host) && !cell.is_given_up(host) {
+            return Err(Refusal::Invalid(format!("host {host} is running again; stop it first")));
+        }
         let fence = cell.fence(host).unwrap_or_default();
         let earlier = cell.register.departures.removal(host).and_then(|it| it.last_proven);
         let last_proven = if was_lost { earlier } else { Some(version) };

@@ -389,3 +389,19 @@ fn in_format_3_hosts_that_were_cut_off_in_turn_block_each_others_removal() {
     assert_eq!(remove(&mut cell, apart[0], &staying), Err(Obstacle::Silent(vec![apart[1]])));
     assert_eq!(remove(&mut cell, apart[1], &staying), Err(Obstacle::Silent(vec![apart[0]])));
 }
+
+#[test]
+fn a_removal_that_is_held_up_until_its_host_is_back_in_service_is_refused() {
+    let mut cell = settled(4);
+    let all = hosts_but(&cell, &[]);
+    let host = *all.iter().find(|&&it| cell.overview(it).groups.is_empty()).unwrap();
+    let staying = hosts_but(&cell, &[host]);
+    cell.stop(host);
+    cell.run_ms(2000);
+    cell.restart(host);
+    cell.run_ms(2000);
+    let late = Call::AsOf(0, Box::new(Call::Remove { host, was_lost: false }));
+    assert!(matches!(cell.call(staying[0], late), Err(Refusal::Invalid(_))));
+    cell.run_ms(2000);
+    assert!(!cell.is_removed(host));
+}
