@@ -1,12 +1,13 @@
 //! What a new cell must wait for before it takes matches.
 //!
-//! Until etcd has listed it, its number may prove to be another cell's, so it takes none. And an etcd that lists no
-//! other cell may have lost its data, and with it the cells that hold idempotency keys. So such a cell's record is
-//! *provisional*, and no key's home is chosen among provisional cells alone. An operator confirms a cluster's
-//! first cell, unless that began without etcd.
+//! Until etcd has listed it, its number may prove to be another cell's, so it takes none. And etcd may have been emptied
+//! or restored, and so lack cells that hold idempotency keys. So a new cell's record is *provisional*, and it chooses
+//! no key's home, until it knows every cell that a confirmed one knows. An operator confirms a cluster's first cell,
+//! unless that began without etcd.
 
 use crate::entry::Entry;
 use crate::view::{HOSTS_MIN, View};
+use ironfield_protocol::CellId;
 
 /// Why a cell that uses etcd is not listed there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,11 +38,26 @@ impl View {
         is_awaited.then(|| self.unlisted().unwrap_or(Unlisted::Unwritten))
     }
 
-    /// Whether the cells that this node knows are sure not to have begun beside an emptied etcd, unaware of older ones.
+    /// Whether this node is sure not to have begun beside an emptied or restored etcd, unaware of older cells.
     pub fn knows_a_confirmed_cell(&self) -> bool {
         self.has_run_alone
             || self.is_only_cell()
-            || self.records.values().any(|it| !it.is_provisional)
+            || self.records.values().any(|it| !it.is_provisional) && self.cells_to_ask().is_empty()
+    }
+
+    /// The confirmed cells, while this node has yet to find that it knows all the cells that one of them knows.
+    pub fn cells_to_ask(&self) -> Vec<CellId> {
+        let is_confirmed = |cell: &CellId| self.record(*cell).is_some_and(|it| !it.is_provisional);
+        match self.knows_older_cells || is_confirmed(&self.me().info.cell) {
+            true => Vec::new(),
+            false => self.cells().into_iter().filter(is_confirmed).collect(),
+        }
+    }
+
+    /// Takes a confirmed cell's list of cells, and returns whether this node has a record of them all.
+    pub fn compare_cells(&mut self, theirs: &[CellId]) -> bool {
+        self.knows_older_cells |= theirs.iter().all(|&cell| self.record(cell).is_some());
+        self.knows_older_cells
     }
 
     /// Notes whether the cell's other hosts are seen to run without etcd, and returns whether that is news.

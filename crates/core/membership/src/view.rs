@@ -63,6 +63,8 @@ pub struct View {
     pub region_of_hosts: Option<String>,
     /// A host has told this process which cells it knows. What the disk says may be out of date.
     pub has_heard_a_host: bool,
+    /// This process has found that it knows every cell that a confirmed cell knows.
+    pub knows_older_cells: bool,
     /// This node has a registry, and has not yet read it.
     pub awaits_registry: bool,
     /// This node has seen its cell run without a registry, so the cell is its cluster's first.

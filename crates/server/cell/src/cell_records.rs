@@ -1,9 +1,11 @@
 //! Carries the records of cells between nodes, where etcd's watches are not enough.
 
+use crate::health::CheckHealth;
 use crate::health::report::GetReport;
 use crate::monitor::CellMonitor;
 use futures_util::{StreamExt, stream};
 use ironfield_protocol::CellId;
+use ironfield_protocol::api::Cluster;
 use ironfield_server_membership::CellRecord;
 use ironfield_server_rpc::{Error, Result, Rpc};
 use serde::{Deserialize, Serialize};
@@ -43,6 +45,19 @@ impl CellMonitor {
                 let outcomes = stream::iter(untold).map(tell).buffer_unordered(CELLS_AT_ONCE);
                 untold = outcomes.filter_map(std::future::ready).collect().await;
                 due = Instant::now() + RETRY_EVERY;
+            }
+        }
+    }
+
+    /// Asks a confirmed cell whether this new one lacks any cell that etcd has lost. Never returns.
+    pub(crate) async fn keep_asking_older_cells(&self) {
+        loop {
+            tokio::time::sleep(CHECK_EVERY).await;
+            for cell in self.membership.view().cells_to_ask() {
+                if let Ok(Cluster { cells, .. }) = self.call_cell(cell, &CheckHealth).await {
+                    self.membership.update(|view| view.compare_cells(&cells));
+                    break;
+                }
             }
         }
     }

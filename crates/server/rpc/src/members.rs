@@ -57,8 +57,8 @@ impl Peers {
         match self.membership.view().knows_a_confirmed_cell() {
             true => Ok(()),
             false => Err(Error::unavailable(
-                "etcd lists only new cells, so an older one may hold this Idempotency-Key. In a new cluster, run \
-                 `ironfield admin init` once. If etcd has lost its data, wait for the older cells to write themselves back",
+                "this cell is new and no older one has answered it, so a cell that etcd has lost may hold this \
+                 Idempotency-Key. In a new cluster, run `ironfield admin init` once. Otherwise wait for the older cells",
             )),
         }
     }

@@ -25,7 +25,7 @@ impl CellMonitor {
         let mut cells = join_all(cells.map(|cell| self.summary_of(cell))).await;
         if !is_confirmed && let Some(own) = cells.iter_mut().find(|it| it.cell == self.info.cell) {
             let problem = ProblemName::CellsUnconfirmed.says(format!(
-                "Other cells may be missing from this list: node {} cannot read etcd, or etcd lists only new cells.",
+                "Other cells may be missing from this list: node {} cannot read etcd, or its cell is new and no older one has answered it.",
                 self.info.id
             ));
             problem.add_to(&mut own.problems, &mut own.problem_names);

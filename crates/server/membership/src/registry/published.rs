@@ -180,6 +180,7 @@ impl Published {
         let own = view.own_record().filter(|own| {
             view.record(own.identity.cell).is_none_or(|it| {
                 own.regions != it.regions
+                    || it.is_provisional && !own.is_provisional
                     || own.contacts.iter().any(|url| !it.contacts.contains(url))
             })
         });

@@ -315,13 +315,35 @@ fn a_cell_that_was_added_beside_an_emptied_etcd_gives_no_answer_as_whole() {
 }
 
 #[test]
+fn a_cell_that_was_added_beside_a_restored_etcd_gives_no_answer_as_whole() {
+    let (mut lab, _etcd, ports) = league(&["--region eu", "--region us"]);
+    let in_the_us = json!({ "region": "us" });
+    let first = lab.api(21).create("k", in_the_us.clone()).status.id;
+    (11..=13).for_each(|id| await_saved_contact(&lab, id, 21));
+    let older = [11, 12, 13, 21, 22, 23];
+    older.into_iter().for_each(|id| lab.kill(id));
+    Intruder(ports[0]).call("deleterange", b"cells/2", json!({})).unwrap();
+    start_cell(&mut lab, 3, ports[0], "--region us");
+    await_saved_contact(&lab, 31, 31);
+    let retry = lab.api(31).try_send("POST /v1/matches", Some("k"), in_the_us.to_string().into());
+    assert!(retry.is_none_or(|it| it.status == 503), "a second match was made");
+    assert_cells_are_unconfirmed(&lab, 31);
+
+    older.into_iter().for_each(|id| lab.start(id));
+    assert_eq!(lab.api(31).create("k", in_the_us).status.id, first);
+}
+
+#[test]
 fn a_cell_that_has_reached_neither_etcd_nor_a_new_cell_gives_no_search_as_whole() {
     let (mut lab, _etcd, ports) = league(&["--region eu"]);
     (11..=13).for_each(|id| await_saved_contact(&lab, id, 11));
     (11..=13).for_each(|id| lab.kill(id));
     start_cell(&mut lab, 2, ports[0], "--region us");
     lab.await_members(21, 3);
-    lab.api(21).create("k", json!({ "region": "us" }));
+    until("it takes a match", || {
+        let body = json!({ "region": "us" }).to_string();
+        lab.api(21).try_send("POST /v1/matches", None, body.into()).filter(|it| it.status == 201)
+    });
     (21..=23).for_each(|id| lab.kill(id));
     (11..=13).for_each(|id| restart_cut_off_from_etcd(&mut lab, id));
     until("the old cell is searched", || {
