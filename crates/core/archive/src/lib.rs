@@ -6,7 +6,7 @@
 //! that leave room for a longer prefix, or for its true result, to turn up later.
 //!
 //! It also decides what a reader of the feed must list (`heads`) and fetch (`page`), and what becomes of a lost
-//! cell's matches (`rescue`).
+//! cell's matches (`rescue`), and when (`copy_watch`).
 //!
 //! This crate does no I/O and reads no clock. The server (`ironfield-server-archive`) and the
 //! simulator both drive an [`Archiver`]: they carry out its [`Effect`]s and tell it how each write
@@ -18,6 +18,8 @@
 
 mod archiver;
 mod attachment;
+mod copy_watch;
+mod ending;
 mod feed;
 mod heads;
 mod keeper;
@@ -29,6 +31,8 @@ mod rescue;
 
 pub use archiver::{Archiver, Content, Effect, Ended, RequestId, WriteId, status_json};
 pub use attachment::Attachment;
+pub use copy_watch::{CopyWatch, Pass, StoppedGroups};
+pub use ending::Ending;
 pub use feed::Batch;
 pub use heads::{Head, Heads, HeadsReport, Stream, Unread};
 pub use keeper::{Keeper, is_majority, with_failure_domains};
@@ -36,4 +40,4 @@ pub use name::Name;
 pub use page::{BatchId, FETCHES_MAX, PAGE_EVENTS, PageReader, Positions};
 pub use piece::{Listed, Piece, PieceName, Place, TooNew};
 pub use requests::{Patience, Requests, SILENCE_MAX, Try};
-pub use rescue::{Rescue, Rescued};
+pub use rescue::{Announcements, Rescue, Rescued};

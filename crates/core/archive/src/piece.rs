@@ -7,6 +7,7 @@
 //! "IFLIVECP" | version: 1 | Zstandard(a frame of JSON, then two frames for each block: its match and its turns) | BLAKE3
 //! ```
 
+use crate::ending::Ending;
 use bytes::Bytes;
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::{Digest, GroupId, MatchId, TurnNumber, frame};
@@ -54,6 +55,16 @@ pub struct Listed {
     /// The framed turns that follow those.
     #[serde(skip)]
     pub tail: Bytes,
+}
+
+impl Listed {
+    /// What a rescue makes of it, if the copy has all its turns.
+    pub fn ending(&self) -> Ending {
+        match self.status.room.phase.is_over() && self.status.cut_off.is_none() {
+            true => Ending::Result,
+            false => Ending::CutOff(self.turns),
+        }
+    }
 }
 
 /// The file is sound, but only a later build can read it.

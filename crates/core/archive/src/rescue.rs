@@ -1,19 +1,24 @@
-//! Decides what becomes of a lost cell's matches, from their [live copies](crate::piece).
+//! Decides what becomes of the matches of a lost cell or a sealed group, from their [live copies](crate::piece).
 //!
 //! A match that was over keeps its ending. Any other is cut off, as a seal would do, after the last turn that the copy
-//! has without a gap. Each group's events are one batch of the feed, whose name follows from the group. The store takes
-//! a name once, so the feed has those events once, however many hosts try and wherever they crash.
+//! has without a gap. A group's events are in numbered batches of the feed, whose names follow from the group. A host
+//! reads those before it adds the next, and the store takes a name once. So the feed has each event once, however many
+//! hosts try and wherever they crash.
 
+use crate::ending::Ending;
 use crate::feed::Batch;
 use crate::name::Name;
 use crate::piece::{Listed, Piece, PieceName};
 use ironfield_protocol::api::{FeedEvent, MatchStatus};
 use ironfield_protocol::replay::{Header, Replay};
-use ironfield_protocol::{CellId, CutOff, CutOffReason, Digest, GroupId, frame};
-use std::collections::BTreeMap;
+use ironfield_protocol::{CellId, CutOff, CutOffReason, Digest, GroupId, MatchId, frame};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A host holds this many bytes of turns at once, or one match that is larger.
 const ROUND_BYTES_MAX: u64 = 64 << 20;
+
+/// A batch has this many bytes of statuses, or one status that is larger.
+const BATCH_BYTES_MAX: usize = 4 << 20;
 
 /// Some matches of one group, whose turns are gathered together.
 #[derive(Default)]
@@ -46,6 +51,24 @@ impl Rescue {
         wanted.into_values().collect()
     }
 
+    /// The matches that need a segment which is not `stored`. An earlier rescue may have archived and deleted it.
+    pub fn with_gaps(&self, stored: &[PieceName]) -> Vec<MatchId> {
+        let stored = BTreeSet::from_iter(stored.iter().filter_map(|it| it.segment));
+        let listed = self.matches.iter().map(|it| &it.0);
+        let gapped = listed.filter(|it| it.segments.iter().any(|it| !stored.contains(it)));
+        gapped.map(|it| it.status.id).collect()
+    }
+
+    /// Has a match begin with turns that the archive has. Call it before any piece is added.
+    pub fn resume(&mut self, archived: Replay) {
+        let id = archived.header().match_id;
+        if let Some((listed, replay)) = self.matches.iter_mut().find(|it| it.0.status.id == id)
+            && archived.turn_count() < listed.turns
+        {
+            *replay = archived;
+        }
+    }
+
     pub fn add(&mut self, piece: &Piece) {
         for (id, turns) in &piece.blocks {
             // A segment that the list does not name may be of a history that backups have undone.
@@ -63,9 +86,9 @@ impl Rescue {
     pub fn finish(self) -> impl Iterator<Item = (MatchStatus, Option<Replay>)> {
         self.matches.into_iter().map(|(listed, mut replay)| {
             extend(&mut replay, &listed.tail, &listed);
+            let has_ended = listed.ending() == Ending::Result;
             let (mut status, turns) = (listed.status, replay.turn_count());
-            let (is_whole, has_ended) =
-                (turns == listed.turns, status.room.phase.is_over() && status.cut_off.is_none());
+            let is_whole = turns == listed.turns;
             let keeps_its_ending = has_ended || is_whole && status.cut_off.is_some();
             if !keeps_its_ending {
                 let (reason, (ahead, confirming)) = (CutOffReason::Sealed, Default::default());
@@ -79,16 +102,80 @@ impl Rescue {
     }
 }
 
-/// A replay takes only the next turn of its hash chain, so none that follows a gap.
+/// A replay takes only the next turn of its hash chain, so none that it has, and none that follows a gap.
 fn extend(replay: &mut Replay, framed: &[u8], listed: &Listed) {
-    let wanted = listed.turns.saturating_sub(replay.turn_count()) as usize;
-    frame::each(framed).take(wanted).try_for_each(|turn| replay.push(turn.ok()?).ok());
+    for turn in frame::each(framed).map_while(Result::ok) {
+        if replay.turn_count() < listed.turns {
+            replay.push(turn).ok();
+        }
+    }
+}
+
+/// What rescues have put in the feed about one group.
+pub struct Announcements {
+    cell: CellId,
+    group: GroupId,
+    batches: u64,
+    /// The best ending of each match, and whether that came with its turns.
+    endings: BTreeMap<MatchId, (Ending, bool)>,
+}
+
+impl Announcements {
+    pub fn new(cell: CellId, group: GroupId) -> Announcements {
+        Announcements { cell, group, batches: 0, endings: BTreeMap::new() }
+    }
+
+    /// The batch to [note](Self::note) next if the store has it, and otherwise to write.
+    pub fn next(&self) -> Rescued {
+        Rescued::Group(self.cell, self.group, self.batches)
+    }
+
+    pub fn note(&mut self, batch: &Batch) {
+        self.batches += 1;
+        for event in batch.events.iter().chain(&batch.cut_offs) {
+            if let FeedEvent::Result { status } | FeedEvent::CutOff { status } = event {
+                let new = (Ending::of(status), !status.turns_lost);
+                self.endings.entry(status.id).and_modify(|it| *it = new.max(*it)).or_insert(new);
+            }
+        }
+    }
+
+    pub fn ending_of(&self, id: MatchId) -> Option<Ending> {
+        self.endings.get(&id).map(|it| it.0)
+    }
+
+    /// Whether the copy can have nothing of this match that the archive lacks.
+    pub fn covers(&self, listed: &Listed) -> bool {
+        self.endings.get(&listed.status.id).is_some_and(|&it| it >= (listed.ending(), true))
+    }
+
+    /// The batches that announce whichever of these statuses are news. They are to be stored in order.
+    pub fn add(&mut self, heir: CellId, mut statuses: Vec<MatchStatus>) -> Vec<(Name, Batch)> {
+        statuses.retain(|it| Some(Ending::of(it)) > self.ending_of(it.id));
+        let (mut parts, mut room) = (Vec::<Vec<MatchStatus>>::new(), 0);
+        for status in statuses {
+            let bytes = crate::status_json(&status).len();
+            if bytes > room {
+                parts.push(Vec::new());
+                room = BATCH_BYTES_MAX;
+            }
+            room = room.saturating_sub(bytes);
+            parts.last_mut().expect("there is one by now").push(status);
+        }
+        let batch = |part| {
+            let (name, batch) = (self.next().batch_name(heir), self.next().batch(heir, part));
+            self.note(&batch);
+            (name, batch)
+        };
+        parts.into_iter().map(batch).collect()
+    }
 }
 
 /// What a rescue has to announce.
 #[derive(Clone, Copy, Debug)]
 pub enum Rescued {
-    Group(CellId, GroupId),
+    /// The batches of a group are numbered from 0.
+    Group(CellId, GroupId, u64),
     /// The whole cell comes last. Its event stands for the matches that were in no list.
     Cell(CellId),
 }
@@ -97,7 +184,8 @@ impl Rescued {
     /// The name of its batch, for the cell `heir`. That is the only batch of its stream.
     pub fn batch_name(self, heir: CellId) -> Name {
         let (cell, group) = match self {
-            Rescued::Group(cell, group) => (cell, group.0.to_vec()),
+            Rescued::Group(cell, group, 0) => (cell, group.0.to_vec()),
+            Rescued::Group(cell, group, nth) => (cell, [&group.0[..], &nth.to_be_bytes()].concat()),
             Rescued::Cell(cell) => (cell, Vec::new()),
         };
         let digest = Digest::of(&[b"rescue", &cell.0.to_be_bytes()[..], &group].concat());

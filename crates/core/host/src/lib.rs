@@ -56,7 +56,7 @@ pub use api::removal::{Obstacle, RemovalCase};
 pub use host::state::Host;
 pub use ids::*;
 pub use interface::*;
-pub use ironfield_core_archive::{Piece, PieceName};
+pub use ironfield_core_archive::{Piece, PieceName, StoppedGroups};
 pub use ironfield_core_room::ScanResult;
 pub use ironfield_core_room::{
     Announcement, Evidence, EvidenceId, EvidenceKind, Order, OrderError, Vacancy, heritable,

@@ -305,6 +305,9 @@ impl Rpc for ConfirmEmpty {
                 "part of the feed is missing; `ironfield admin health` in that cell says what to do",
             ));
         }
+        if !host.archive.has_rescued_all(&*node.matches).await.map_err(failed)? {
+            return Err(Error::conflict("it has yet to rescue some matches from their live copies"));
+        }
         let token = fastrand::u64(..);
         if is_sealed {
             host.archive.store().leave_token(token).await.map_err(failed)?;

@@ -1,7 +1,7 @@
 //! What the archive needs of the process around it: the cell's hosts, and a way to call them.
 
 use crate::{Blob, Inquiry, Name, Probe, ProbeAnswer, Result, Whereabouts};
-use ironfield_core_archive::{Head, HeadsReport, Keeper};
+use ironfield_core_archive::{Head, HeadsReport, Keeper, StoppedGroups};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, Digest, MatchId, NodeId};
 
@@ -53,6 +53,10 @@ pub trait Cell: Sync {
     /// Those of them that were lost, and so may have had matches that were not archived.
     fn inherited_losses(&self) -> Vec<CellId> {
         Vec::new()
+    }
+
+    fn stopped_groups(&self) -> StoppedGroups {
+        StoppedGroups::default()
     }
 
     /// [`Archive::answer_probe`](crate::Archive::answer_probe).

@@ -1,10 +1,7 @@
-//! Finds objects for clients, and chooses among what the archive has of one match: its result, or else its longest cut-off.
-//!
-//! Each replica of a sealed group stores the turns that it knows to be committed, whenever it turns up. So a
-//! match can have prefixes of several lengths, and a result besides. All of them are true, and none is ever
-//! replaced. They are ranked when they are read.
+//! Finds objects for clients. Whatever is asked of a match that is over follows its one [`Ending`].
 
 use crate::{Archive, Blob, Cell, Lookup, Name, Result};
+use ironfield_core_archive::Ending;
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::Relative;
 
@@ -15,31 +12,13 @@ pub enum Part {
     Status,
 }
 
-impl Part {
-    fn of_result(self, id: MatchId) -> Name {
-        match self {
-            Part::Replay => Name::Replay(id),
-            Part::Status => Name::Status(id),
-        }
-    }
-
-    /// This part of the longest of these cut-offs that has it.
-    pub(crate) fn of_longest(self, names: &[Name]) -> Option<Name> {
-        let is_mine = |name: &Name| match self {
-            Part::Replay => matches!(name, Name::Prefix(..)),
-            Part::Status => matches!(name, Name::CutOffStatus(..)),
-        };
-        names.iter().copied().filter(is_mine).max_by_key(|name| name.turns_kept())
-    }
-}
-
 impl Archive {
     /// Reads an object for a client. It fails only if the store does not answer.
     pub async fn find(&self, cell: &impl Cell, name: Name) -> Result<Lookup<Blob>> {
         self.confirm_absence(cell, self.store.peek(name, self.store.reserve_bytes).await?).await
     }
 
-    /// The same for a match's replay or its status: that of its result, or else that of its longest cut-off.
+    /// The same for the replay or the status of a match's ending.
     pub async fn find_match(
         &self,
         cell: &impl Cell,
@@ -47,21 +26,43 @@ impl Archive {
         part: Part,
     ) -> Result<Lookup<Blob>> {
         let peek = |name| self.store.peek(name, self.store.reserve_bytes);
-        let of_result = peek(part.of_result(id)).await?;
-        if !matches!(of_result, Lookup::Absent) {
-            return Ok(of_result);
-        }
-        let longest = match part.of_longest(&self.store.cut_offs(id).await?) {
-            // A result whose turns are lost has no replay, and a prefix would pass for it.
-            Some(_) if part == Part::Replay && self.has_result(id).await? => None,
-            longest => longest,
+        let stored = match part {
+            Part::Replay => self.deciding_objects(id).await?,
+            // Most matches have a result, and one request then does.
+            Part::Status => match peek(Name::Status(id)).await? {
+                Lookup::Absent => self.store.cut_offs(id).await?,
+                found => return Ok(found),
+            },
         };
+        let ending = Ending::among(&stored);
+        if ending == Some(Ending::Result) {
+            return self.find(cell, Name::Replay(id)).await;
+        }
+        let name = ending.and_then(|ending| match part {
+            Part::Replay => ending.replay(id, &stored),
+            Part::Status => Some(ending.names(id)[1]),
+        });
         // A cut-off is served only if nothing that outranks it can be elsewhere.
-        match (self.confirm_absence(cell, of_result).await?, longest) {
+        match (self.confirm_absence(cell, Lookup::Absent).await?, name) {
             (Lookup::Absent, Some(name)) => {
                 Ok(peek(name).await?.found().map_or(Lookup::Unreadable, Lookup::Found))
             }
             (lookup, _) => Ok(lookup),
+        }
+    }
+
+    /// The replay of a match's result, if the store has both. It takes the time of one request.
+    pub async fn replay_of_result(&self, id: MatchId) -> Result<Option<Blob>> {
+        let replay = self.store.peek(Name::Replay(id), self.store.reserve_bytes);
+        let (replay, has_result) = tokio::try_join!(replay, self.has_result(id))?;
+        Ok(replay.found().filter(|_| has_result))
+    }
+
+    /// The status of a match's result if the store has that, or else the objects of its cut-offs.
+    pub(crate) async fn deciding_objects(&self, id: MatchId) -> Result<Vec<Name>> {
+        match self.has_result(id).await? {
+            true => Ok(vec![Name::Status(id)]),
+            false => self.store.cut_offs(id).await,
         }
     }
 

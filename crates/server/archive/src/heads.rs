@@ -6,10 +6,10 @@
 
 use crate::bucket::cause_of;
 use crate::saved_heads::{HeadsFile, SavedHeads};
-use crate::store::{Anchor, CheckIn};
+use crate::store::Anchor;
 use crate::{Archive, Cell, Home, Name, Result, Store};
 use anyhow::{Context, anyhow, ensure};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use ironfield_core_archive::{Head, Heads, HeadsReport, PAGE_EVENTS, Positions, Stream, Unread};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, Digest};
@@ -55,8 +55,6 @@ struct State {
     heads: Heads,
     /// The streams that have been listed since their writers left them, and so need not be listed again.
     finished: BTreeSet<Stream>,
-    /// The check-ins of the lost cells that this one has inherited, as of the last listing.
-    lost_hosts: Vec<CheckIn>,
     /// The cells whose streams have all been listed once.
     looked_at: Vec<CellId>,
 }
@@ -260,20 +258,14 @@ impl Archive {
         let do_all_check_in = cell.format() >= Format(4);
         // In this order, a listed stream that no check-in names has been left for good.
         let streams = self.store.streams_of(&cells).await?;
-        let runs = self.store.check_ins(own).await?.into_iter().filter_map(|it| it.run);
-        let written = BTreeSet::from_iter(runs.map(|run| run.stream));
+        // A lost cell may only be cut off, and its hosts then go on archiving.
+        let writers = [vec![own], cell.inherited_losses()].concat();
+        let check_ins = try_join_all(writers.into_iter().map(|it| self.store.check_ins(it))).await?;
+        let written =
+            BTreeSet::from_iter(check_ins.into_iter().flatten().filter_map(|it| Some(it.run?.stream)));
         let mut finished = streams.clone();
-        finished.retain(|(it, owner)| *owner != own || do_all_check_in && !written.contains(it));
-        let mut to_list = &streams - &(&finished & &self.feed.state().finished);
-        // A lost cell may only be cut off. Its hosts then go on archiving, and check in after each batch.
-        let mut lost_hosts = Vec::new();
-        for lost in cell.inherited_losses() {
-            for check_in in self.store.check_ins(lost).await? {
-                let is_new = !self.feed.state().lost_hosts.contains(&check_in);
-                to_list.extend(check_in.run.filter(|_| is_new).map(|run| (run.stream, lost)));
-                lost_hosts.push(check_in);
-            }
-        }
+        finished.retain(|(it, owner)| (*owner != own || do_all_check_in) && !written.contains(it));
+        let to_list = &streams - &(&finished & &self.feed.state().finished);
         let mut heads = self.store.heads_of(to_list.clone()).await?;
         for &retired in cells.iter().filter(|&&it| it != own && !self.has_looked_at(&[it])) {
             let left = self.store.heads_left_by(retired).await?.heads.into_iter();
@@ -289,7 +281,7 @@ impl Archive {
             let mut state = self.feed.state();
             ensure!(state.moves == moves, HAS_MOVED);
             state.heads.0.retain(|stream, head| gone.get(stream) != Some(head));
-            (state.finished, state.looked_at, state.lost_hosts) = (finished, cells, lost_hosts);
+            (state.finished, state.looked_at) = (finished, cells);
         }
         self.merge_heads(heads.0);
         Ok(())

@@ -12,7 +12,7 @@
 //! - `expiry` deletes old objects, by a time that no single host's clock decides. `lifecycle` makes sure that the
 //!   bucket deletes none by itself.
 //! - `index` finds matches by player, label and date. `set_aside` keeps attachments through an outage.
-//! - `rescue` archives the matches of a lost cell, from the live copies that it has left.
+//! - `rescue` archives the matches of a lost cell or a sealed group, from the live copies that it has left.
 //!
 //! This crate opens no socket to its peers: the process supplies them as a [`Cell`].
 
@@ -59,7 +59,7 @@ pub use heads::Backlog;
 pub use identity::{Home, Inquiry, News, Whereabouts};
 pub use index::indexers;
 pub use ironfield_core_archive::{
-    Attachment, Batch, Head, HeadsReport, Keeper, Name, PAGE_EVENTS, Positions,
+    Attachment, Batch, Ending, Head, HeadsReport, Keeper, Name, PAGE_EVENTS, Positions, StoppedGroups,
 };
 pub use ironfield_server_storage::{Blob, Source};
 pub use lookup::Lookup;
@@ -86,6 +86,7 @@ pub struct Archive {
     probes: probes::Probes,
     clock: expiry::CellClock,
     set_aside: set_aside::SetAside,
+    rescues: rescue::Rescues,
     /// The id of a lifecycle rule by which the bucket deletes the archive's objects.
     harmful_rule: std::sync::Mutex<Option<String>>,
     /// How long this host would keep replays. `None` is for ever.
@@ -109,6 +110,7 @@ impl Archive {
             ingest: Default::default(),
             probes: Default::default(),
             clock: Default::default(),
+            rescues: Default::default(),
             harmful_rule: Default::default(),
             retention,
         }
@@ -133,6 +135,7 @@ impl Archive {
         (self.identity.problem())
             .or_else(|| self.gap_problem())
             .or_else(|| self.index_problem())
+            .or_else(|| self.rescue_problem())
             .or_else(|| self.lifecycle_problem())
             .or_else(|| self.store.witness_problem())
             .or_else(|| self.store.race_problem())

@@ -7,9 +7,9 @@
 
 use crate::attachments::enclose;
 use crate::outline::Outline;
-use crate::{Archive, Attachments, Blob, Lookup, Name, Part, Result, Source, checksum, read_json};
+use crate::{Archive, Attachments, Blob, Lookup, Name, Result, Source, checksum, read_json};
 use anyhow::{Context, bail, ensure};
-use ironfield_core_archive::{Ended, status_json};
+use ironfield_core_archive::{Ended, Ending, status_json};
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::{MatchStatus, Phase, RoomStatus};
 use ironfield_protocol::replay::Header;
@@ -97,15 +97,15 @@ impl Archive {
         self.store.ensure_is_confirmed()?;
         let of_result = self.look_at([Name::Replay(id), Name::Status(id)]);
         let (mut stored, cut_offs) = tokio::try_join!(of_result, self.store.cut_offs(id))?;
-        if let Stored { status: Lookup::Absent, replay: Lookup::Absent } = stored {
-            let longest = Part::Status.of_longest(&cut_offs).and_then(Name::turns_kept);
-            let Some(turns) = longest else {
+        match (Ending::among(&cut_offs), &stored) {
+            (Some(cut_off), Stored { status: Lookup::Absent, .. }) => {
+                stored = self.look_at(cut_off.names(id)).await?;
+                ensure!(matches!(stored.status, Lookup::Found(_)), "its cut-off is damaged");
+            }
+            (None, Stored { status: Lookup::Absent, replay: Lookup::Absent }) => {
                 return self.store.ensure_in_place().await.map(|()| false);
-            };
-            stored = self.look_at(Name::of_cut_off(id, turns)).await?;
-            ensure!(matches!(stored.status, Lookup::Found(_)), "its cut-off is damaged");
-        } else {
-            ensure!(!stored.is_partly_unreadable(), "part of it is damaged");
+            }
+            _ => ensure!(!stored.is_partly_unreadable(), "part of it is damaged"),
         }
         self.ingest(reconcile(stored, None).await?).await.map(|()| true)
     }

@@ -1,162 +1,259 @@
-//! Moves the matches of a lost cell from their live copies into the archive and the feed, as [`Rescue`] directs.
+//! Watches the live copies that have no leader: those of a lost cell, and those of this cell's sealed groups.
 //!
-//! The store alone records how far that has come, and each step may be repeated. So all of the heir's hosts work at it,
-//! in an order of their own, and none depends on another.
+//! The store alone records how far their rescue has come, and each step may be repeated. So all of the cell's hosts work
+//! at it, in an order of their own, and none depends on another. [`CopyWatch`] decides what is due.
 
-use crate::{Archive, Blob, Cell, Result, blocking, cause_of, checksum, layout};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use ironfield_core_archive::{Listed, PieceName, Rescue, Rescued};
-use ironfield_protocol::api::MatchStatus;
+mod group;
+
+use crate::{Archive, Cell, Result, cause_of, indexers, layout};
+use ironfield_core_archive::{CopyWatch, PieceName, Rescued};
 use ironfield_protocol::format::Format;
-use ironfield_protocol::replay::{Codec, Replay};
-use ironfield_protocol::{CellId, GroupId, MatchId};
-use std::collections::BTreeMap;
-use std::pin::pin;
+use ironfield_protocol::{CellId, GroupId, MatchId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
-const RETRY_AFTER: Duration = Duration::from_secs(2);
 
 /// Each host begins this much later than the one before it, so that a small cell is rescued by one.
 const STAGGER: Duration = Duration::from_secs(2);
 
-/// A cell that was only cut off may go on copying. It is looked at this often, until it has stopped.
-const LOOKED_AT_AGAIN_AFTER: Duration = Duration::from_secs(120);
+/// After a seal, its replicas have this long to say that they have matches to archive.
+const DISKS_HEARD_WITHIN: Duration = Duration::from_secs(2);
 
-const PIECES_AT_ONCE: usize = 4;
-const MATCHES_AT_ONCE: usize = 8;
+/// Copies are looked at this often. If there are none, they are still looked for, since their writers may return.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+const IDLE_LOOK_EVERY: Duration = Duration::from_secs(30);
+
+/// A pass may fail once, as when two hosts write the same batch.
+const REPORTED_AFTER: Duration = Duration::from_secs(5);
+
+/// A request about a match that has no status reads a piece, and this many do so at once.
+const LOOKUPS_AT_ONCE: usize = 8;
+
+pub struct Rescues {
+    cells: Mutex<BTreeMap<CellId, State>>,
+    lookups: Semaphore,
+}
+
+impl Default for Rescues {
+    fn default() -> Rescues {
+        Rescues { cells: Mutex::default(), lookups: Semaphore::new(LOOKUPS_AT_ONCE) }
+    }
+}
+
+/// What this host knows of one cell's copies.
+#[derive(Default)]
+struct State {
+    watch: CopyWatch,
+    /// Whether a request has come upon a copy since the last look.
+    is_awaited: bool,
+    /// The groups whose last pass has failed, with since when and why.
+    failures: BTreeMap<GroupId, (Instant, String)>,
+}
+
+/// The copies of a cell that have no leader.
+#[derive(Clone, PartialEq)]
+enum Orphans {
+    OfLostCell,
+    OfGroups(BTreeSet<GroupId>),
+}
+
+impl Orphans {
+    fn include(&self, group: GroupId) -> bool {
+        match self {
+            Orphans::OfLostCell => true,
+            Orphans::OfGroups(groups) => groups.contains(&group),
+        }
+    }
+}
+
+impl Rescues {
+    fn all(&self) -> MutexGuard<'_, BTreeMap<CellId, State>> {
+        self.cells.lock().expect("no holder panics")
+    }
+
+    fn with<T>(&self, cell: CellId, act: impl FnOnce(&mut State) -> T) -> T {
+        act(self.all().entry(cell).or_default())
+    }
+}
 
 impl Archive {
-    /// Whether this match of a lost cell may yet get a status from its group's live copy.
+    /// Whether a match that no replica has may yet get a status from its group's live copy.
     pub async fn awaits_rescue(&self, id: MatchId) -> Result<bool> {
-        let has_copy = !self.store.pieces(id.cell(), id.group()).await?.is_empty();
-        Ok(has_copy && !self.is_announced(Rescued::Group(id.cell(), id.group())).await?)
+        let pieces = self.store.pieces(id.cell(), id.group()).await?;
+        let _slot = self.rescues.lookups.acquire().await;
+        let list = self.newest_list(id.cell(), id.group(), &pieces).await?;
+        let is_listed = list.iter().any(|it| it.status.id == id);
+        self.rescues.with(id.cell(), |it| it.is_awaited |= is_listed);
+        Ok(is_listed)
+    }
+
+    /// Whether every match that a copy with no leader lists is in the archive and in the feed.
+    pub async fn has_rescued_all(&self, cell: &impl Cell) -> Result<bool> {
+        for (owner, orphans) in self.orphans(cell) {
+            let mut groups = self.store.copied_groups(owner).await?;
+            let is_done = self.rescues.with(owner, |state| {
+                groups.retain(|&it| orphans.include(it) && !state.watch.is_rescued(it));
+                state.is_awaited |= !groups.is_empty();
+                groups.is_empty()
+            });
+            if !is_done {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The end of a sentence that begins "Host 1", while a rescue keeps failing.
+    pub(crate) fn rescue_problem(&self) -> Option<String> {
+        self.rescues.all().iter().find_map(|(cell, state)| {
+            let mut failures = state.failures.iter();
+            let (group, (_, why)) = failures.find(|(_, it)| it.0.elapsed() >= REPORTED_AFTER)?;
+            Some(format!("cannot rescue the matches of group {group} of cell {cell}: {why}"))
+        })
+    }
+
+    fn orphans(&self, cell: &impl Cell) -> BTreeMap<CellId, Orphans> {
+        let lost = cell.inherited_losses().into_iter().map(|it| (it, Orphans::OfLostCell));
+        let stopped = Some(cell.stopped_groups().groups).filter(|it| !it.is_empty());
+        lost.chain(stopped.map(|it| (self.store.cell, Orphans::OfGroups(it)))).collect()
     }
 
     pub(crate) async fn keep_rescuing(&self, cell: &impl Cell) {
-        let mut due = BTreeMap::<CellId, Option<Instant>>::new();
+        tokio::join!(self.keep_watching_copies(cell), self.keep_clearing_closed_cells(cell));
+    }
+
+    async fn keep_watching_copies(&self, cell: &impl Cell) {
+        // For each cell, what is watched, and the earliest and the latest time of the next look.
+        let mut due = BTreeMap::<CellId, (Orphans, Instant, Instant)>::new();
+        let began = Instant::now();
         loop {
             sleep(REVIEW_EVERY).await;
-            // A host of format 3 would pass over the event about the whole cell.
-            for retired in cell.inherited().into_iter().filter(|_| cell.format() >= Format(4)) {
-                let at = due.entry(retired).or_insert_with(|| {
+            let mut all = self.orphans(cell);
+            // A host of format 3 would pass over the event about a whole cell.
+            all.retain(|_, _| cell.format() >= Format(4));
+            all.retain(|&it, _| it != self.store.cell || cell.stopped_groups().are_disks_done);
+            due.retain(|owner, it| all.get(owner) == Some(&it.0));
+            for (owner, orphans) in all {
+                let (orphans, earliest, latest) = due.entry(owner).or_insert_with(|| {
                     let earlier = cell.keepers().into_iter().filter(|it| it.id < cell.me());
-                    Some(Instant::now() + STAGGER * earlier.count() as u32)
+                    let for_disks = DISKS_HEARD_WITHIN * u32::from(owner == self.store.cell);
+                    let at = Instant::now() + for_disks + STAGGER * earlier.count() as u32;
+                    (orphans, at, at)
                 });
-                if at.is_none_or(|at| Instant::now() < at) || !self.store.is_confirmed() {
+                let is_awaited = self.rescues.with(owner, |it| it.is_awaited);
+                if Instant::now() < if is_awaited { *earliest } else { *latest } {
                     continue;
                 }
-                let outcome = match cell.inherited_losses().contains(&retired) {
-                    true => self.rescue_cell(retired).await,
-                    false => self.delete_copies(retired).await.map(|()| false),
-                };
-                *at = match outcome {
-                    Ok(had_copies) => had_copies.then(|| Instant::now() + LOOKED_AT_AGAIN_AFTER),
-                    Err(error) => {
-                        let error = cause_of(&error);
-                        tracing::warn!(cell = %retired, error, "cannot clear up a retired cell's live copies yet");
-                        Some(Instant::now() + RETRY_AFTER)
-                    }
-                };
+                if !self.store.is_confirmed() {
+                    self.rescues.with(owner, |it| it.watch.on_doubt());
+                    continue;
+                }
+                let outcome = self.watch_copies(cell, owner, orphans, began).await;
+                if let Err(error) = &outcome {
+                    let error = cause_of(error);
+                    tracing::warn!(cell = %owner, error, "cannot rescue matches from live copies yet");
+                }
+                let is_idle = outcome.is_ok() && !self.rescues.with(owner, |it| it.watch.has_copies());
+                *earliest = Instant::now() + LOOK_EVERY;
+                *latest = Instant::now() + if is_idle { IDLE_LOOK_EVERY } else { LOOK_EVERY };
             }
         }
     }
 
-    /// A cell that has archived every match may have been stopped just before it deleted their copies.
-    async fn delete_copies(&self, retired: CellId) -> Result<()> {
-        for group in self.store.copied_groups(retired).await? {
-            self.store
-                .delete_pieces(retired, group, &self.store.pieces(retired, group).await?)
-                .await?;
+    /// Looks at a cell's copies, and does what is due. It goes on past a group that fails, and fails afterwards.
+    async fn watch_copies(
+        &self,
+        cell: &impl Cell,
+        owner: CellId,
+        orphans: &Orphans,
+        began: Instant,
+    ) -> Result<()> {
+        let is_first = indexers(cell).first() == Some(&cell.me());
+        let found = self.look_for(owner, orphans).await;
+        let (mut due, mut failures) = self.rescues.with(owner, |state| {
+            state.is_awaited = false;
+            let failures = std::mem::take(&mut state.failures);
+            let pieces = found.inspect_err(|_| state.watch.on_doubt())?;
+            state.failures.clone_from(&failures);
+            let now = Time::ZERO + began.elapsed();
+            anyhow::Ok((state.watch.on_look(now, pieces, is_first), failures))
+        })?;
+        fastrand::shuffle(&mut due);
+        let (mut outcome, mut failed) = (Ok(()), BTreeMap::new());
+        for (group, pass) in due {
+            let watched = self.rescues.with(owner, |it| it.watch.pieces_of(group));
+            match self.rescue_group(owner, group, pass, &watched).await {
+                Ok(()) => self.rescues.with(owner, |it| it.watch.on_done(group, pass)),
+                Err(error) => {
+                    let since = failures.remove(&group).map_or_else(Instant::now, |it| it.0);
+                    failed.insert(group, (since, cause_of(&error)));
+                    outcome = Err(error);
+                }
+            }
+        }
+        self.rescues.with(owner, |it| it.failures = failed);
+        outcome?;
+        if *orphans == Orphans::OfLostCell {
+            self.announce_loss(owner).await?;
+            // Hosts that play on tell nobody here of their batches, and readers may be waiting for those.
+            if is_first {
+                self.look_at_feed().await?;
+            }
         }
         Ok(())
     }
 
-    /// Returns whether the cell had any live copy. It goes on past a group that fails, and fails afterwards.
-    async fn rescue_cell(&self, lost: CellId) -> Result<bool> {
-        let mut groups = self.store.copied_groups(lost).await?;
-        fastrand::shuffle(&mut groups);
-        self.store.ensure_in_place().await?;
-        let mut outcome = Ok(());
-        for &group in &groups {
-            outcome = self.rescue_group(lost, group).await.and(outcome);
+    async fn look_for(
+        &self,
+        owner: CellId,
+        orphans: &Orphans,
+    ) -> Result<BTreeSet<(GroupId, PieceName)>> {
+        let mut pieces = BTreeSet::new();
+        if *orphans == Orphans::OfLostCell {
+            pieces = self.store.all_pieces(owner).await?;
+        } else {
+            let groups = self.store.copied_groups(owner).await?;
+            for group in groups.into_iter().filter(|&it| orphans.include(it)) {
+                let names = self.store.pieces(owner, group).await?;
+                pieces.extend(names.into_iter().map(|name| (group, name)));
+            }
         }
-        outcome?;
+        self.store.ensure_in_place().await.map(|()| pieces)
+    }
+
+    async fn announce_loss(&self, lost: CellId) -> Result<()> {
         // The batch expires, and must not then be written again.
         if !self.store.has(layout::rescued_path(lost)).await? {
-            self.announce_rescue(Rescued::Cell(lost), Vec::new()).await?;
+            let (heir, what) = (self.store.cell, Rescued::Cell(lost));
+            self.announce_rescue(vec![(what.batch_name(heir), what.batch(heir, Vec::new()))]).await?;
             self.store.put_empty(layout::rescued_path(lost)).await?;
         }
-        Ok(!groups.is_empty())
+        Ok(())
     }
 
-    async fn rescue_group(&self, lost: CellId, group: GroupId) -> Result<()> {
-        // No rescue deletes a piece before the batch is stored. So if that is missing afterwards, these are all.
-        let pieces = self.store.pieces(lost, group).await?;
-        if !pieces.is_empty() && !self.is_announced(Rescued::Group(lost, group)).await? {
-            let mut statuses = Vec::new();
-            for round in Rescue::rounds(self.newest_list(lost, group, &pieces).await?) {
-                statuses.extend(self.rescue(lost, group, &pieces, round).await?);
-            }
-            let matches = statuses.len();
-            self.announce_rescue(Rescued::Group(lost, group), statuses).await?;
-            tracing::info!(cell = %lost, %group, matches, "rescued a group of a lost cell");
-        }
-        self.store.delete_pieces(lost, group, &pieces).await
-    }
-
-    async fn newest_list(
-        &self,
-        lost: CellId,
-        group: GroupId,
-        pieces: &[PieceName],
-    ) -> Result<Vec<Listed>> {
-        for &name in pieces.iter().rev().filter(|it| it.list.is_some()) {
-            if let Some(piece) = self.store.piece(lost, group, name).await? {
-                return Ok(piece.list);
+    /// A cell that has archived every match may have been stopped just before it deleted their copies.
+    async fn keep_clearing_closed_cells(&self, cell: &impl Cell) {
+        let mut cleared = BTreeSet::new();
+        loop {
+            sleep(LOOK_EVERY).await;
+            // In this order, a cell that is given up meanwhile is not taken for a closed one.
+            let (retired, lost) = (cell.inherited(), cell.inherited_losses());
+            for closed in retired.into_iter().filter(|it| !lost.contains(it)) {
+                if !cleared.contains(&closed) && self.delete_copies(closed).await.is_ok() {
+                    cleared.insert(closed);
+                }
             }
         }
-        Ok(Vec::new())
     }
 
-    /// Stores some matches, and returns the status that the archive then has for each.
-    async fn rescue(
-        &self,
-        lost: CellId,
-        group: GroupId,
-        pieces: &[PieceName],
-        mut round: Rescue,
-    ) -> Result<Vec<MatchStatus>> {
-        let wanted = stream::iter(round.wanted(pieces)).map(|it| self.store.piece(lost, group, it));
-        let mut wanted = pin!(wanted.buffered(PIECES_AT_ONCE));
-        while let Some(piece) = wanted.try_next().await? {
-            round = blocking(move || {
-                piece.inspect(|piece| round.add(piece));
-                Ok(round)
-            })
-            .await?;
+    async fn delete_copies(&self, closed: CellId) -> Result<()> {
+        for (group, name) in self.store.all_pieces(closed).await? {
+            self.store.delete_pieces(closed, group, &[name]).await?;
         }
-        let pack = move || {
-            let file = |(status, replay): (_, Option<Replay>)| {
-                (status, replay.map(|it| Blob::Memory(it.write(Codec::Zstd).into()).into()))
-            };
-            Ok(Vec::from_iter(round.finish().map(file)))
-        };
-        let stored = stream::iter(blocking(pack).await?)
-            .map(|(status, replay)| self.add_unannounced(status, replay));
-        stored.buffered(MATCHES_AT_ONCE).try_collect().await
-    }
-
-    async fn is_announced(&self, what: Rescued) -> Result<bool> {
-        self.store.has(layout::path(self.store.cell, what.batch_name(self.store.cell))).await
-    }
-
-    async fn announce_rescue(&self, what: Rescued, matches: Vec<MatchStatus>) -> Result<()> {
-        let heir = self.store.cell;
-        let file = checksum::with_checksum(&serde_json::to_vec(&what.batch(heir, matches))?);
-        self.store.put(what.batch_name(heir), file).await?;
-        // That wakes this host's readers. The other hosts hear of the batch within seconds.
-        self.look_at_feed().await
+        Ok(())
     }
 }

@@ -66,6 +66,7 @@ impl Detached {
     pub fn publish(&self, core: &Host) {
         self.board.publish(core.stats(), Duration::MAX);
         self.board.publish_given_up(core.given_up());
+        self.board.publish_stopped_groups(core.stopped_groups());
         self.board.publish_recorded_hosts(core.recorded_hosts());
         self.board.publish_group_sizes(
             core.groups().into_iter().filter_map(|id| core.group_size(id)).collect(),

@@ -3,6 +3,7 @@
 use crate::jobs::Scrubbed;
 use crate::mailbox::{Caller, Download, Mailbox, Message};
 use crate::stats::Board;
+use ironfield_core_host::StoppedGroups;
 use ironfield_core_host::{Call, GroupSize, Recording, Refusal, Reply, Stats};
 use ironfield_protocol::NodeId;
 use ironfield_server_net::LocalHost;
@@ -112,6 +113,11 @@ impl Handle {
     /// The hosts that an operator has given up, as of the same time as [`stats`](Self::stats).
     pub fn given_up(&self) -> Vec<NodeId> {
         self.board.given_up()
+    }
+
+    /// The groups that have been sealed or given up, as of that time too.
+    pub fn stopped_groups(&self) -> StoppedGroups {
+        self.board.stopped_groups()
     }
 
     /// The hosts of the cell's register that are neither lost nor removed, as of that time too. It is

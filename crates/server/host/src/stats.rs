@@ -1,6 +1,7 @@
 //! Publishing the core's statistics, as metrics and for the [`Handle`](crate::Handle).
 
 use crate::disk_stalls::DiskStalls;
+use ironfield_core_host::StoppedGroups;
 use ironfield_core_host::{GroupSize, Stats};
 use ironfield_protocol::NodeId;
 use ironfield_server_net::clock;
@@ -36,6 +37,7 @@ pub struct Board {
     latest: Arc<Mutex<Stats>>,
     group_sizes: Arc<Mutex<Vec<GroupSize>>>,
     given_up: Arc<Mutex<Vec<NodeId>>>,
+    stopped_groups: Arc<Mutex<StoppedGroups>>,
     recorded_hosts: Arc<Mutex<Option<Vec<NodeId>>>>,
     /// What the replica thread had used when it last published.
     processor_time: Arc<Mutex<Duration>>,
@@ -58,6 +60,7 @@ impl Board {
             latest: Arc::default(),
             group_sizes: Arc::default(),
             given_up: Arc::default(),
+            stopped_groups: Arc::default(),
             recorded_hosts: Arc::default(),
             processor_time: Arc::default(),
             levels: LEVELS.iter().map(|&(name, read)| (metrics::gauge!(name), read)).collect(),
@@ -91,6 +94,14 @@ impl Board {
 
     pub fn given_up(&self) -> Vec<NodeId> {
         self.given_up.lock().expect("no holder panics").clone()
+    }
+
+    pub fn publish_stopped_groups(&self, groups: StoppedGroups) {
+        post(&self.stopped_groups, groups);
+    }
+
+    pub fn stopped_groups(&self) -> StoppedGroups {
+        self.stopped_groups.lock().expect("no holder panics").clone()
     }
 
     pub fn publish_recorded_hosts(&self, hosts: Vec<NodeId>) {

@@ -1,5 +1,6 @@
 //! Finds the replay of a match that is over: in the archive, or still on the match's replicas.
 
+use crate::archive::found;
 use crate::matches::Matches;
 use crate::status::{Inspect, gone, unless_outranked};
 use ironfield_core_host::{Call, Refusal, Reply};
@@ -7,7 +8,7 @@ use ironfield_protocol::api::{MatchStatus, ProblemCode};
 use ironfield_protocol::replay::{Codec, Seating, stream};
 use ironfield_protocol::{MatchId, MatchResult, Remarks, TurnNumber};
 use ironfield_server_archive::streaming::Waiter;
-use ironfield_server_archive::{Blob, Lookup, Name, Part};
+use ironfield_server_archive::{Blob, Ending, Name, Part};
 use ironfield_server_net::keys::Scope;
 use ironfield_server_rpc::call::FAILOVER_TIMEOUT;
 use ironfield_server_rpc::leader::{AtLeader, CoreResult, status_in, unexpected};
@@ -35,18 +36,17 @@ impl Matches {
     /// is sent, so a peer that dies meanwhile causes an error and not a truncated file.
     pub async fn replay(&self, id: MatchId, codec: Codec, with_result: bool) -> Result<ReplayFile> {
         let cell = self.cell_to_read(id);
-        // The archive keeps the result in the match's status, beside a file of version 1. The status is read
-        // first, so that a cut-off's prefix is never given a result that has only just turned up.
-        let result = match with_result {
+        // The archive keeps the result in the match's status, beside a file of version 1.
+        let (blob, result) = match with_result {
             true => {
                 let status = self.call_cell(cell, &Inspect(id)).await?;
                 ensure_over(&status)?;
+                let blob = self.download_for(&status).await?;
                 let seating = Seating { is_sealed: status.is_sealed(), ledger: status.room.ledger };
-                Some((status.result.unwrap_or_default(), status.room.remarks, seating))
+                (blob, Some((status.result.unwrap_or_default(), status.room.remarks, seating)))
             }
-            false => None,
+            false => (self.transfer_in(cell, Download(id), None).await?.ok_or_else(unexpected)?, None),
         };
-        let blob = self.transfer_in(cell, Download(id), None).await?.ok_or_else(unexpected)?;
         if codec == Codec::Zstd && !with_result {
             return Ok(ReplayFile { reader: Box::new(blob.reader()), len: Some(blob.size()) });
         }
@@ -60,6 +60,16 @@ impl Matches {
         let reader = reader.await.map_err(Error::unavailable)?;
         let reader = reader.map_err(|error| Error::caused_by("the stored replay", error))?;
         Ok(ReplayFile { reader, len: None })
+    }
+
+    /// Fetches the replay that goes with the status of a match which is over.
+    pub(crate) async fn download_for(&self, status: &MatchStatus) -> Result<Blob> {
+        let (id, cell, ending) = (status.id, self.cell_to_read(status.id), Ending::of(status));
+        let blob = self.transfer_in(cell, Download(id), None).await?.ok_or_else(unexpected)?;
+        if ending != Ending::Result && Ending::of(&self.call_cell(cell, &Inspect(id)).await?) != ending {
+            return Err(Error::unavailable("more of the match has just turned up"));
+        }
+        Ok(blob)
     }
 
     /// Fails if the match begins with the turns of one that is not over, which its replay would give away.
@@ -104,7 +114,6 @@ impl Transfer for Download {
     type Server = Matches;
 
     async fn handle(self, node: &Matches, _: Option<Blob>) -> Result<Option<Blob>> {
-        let name = Name::Replay(self.0);
         let ask_leader = || AtLeader(Call::Inspect(self.0)).handle(node);
         let from_replicas_instead = async {
             tokio::time::sleep(STORE_HEAD_START).await;
@@ -113,8 +122,8 @@ impl Transfer for Download {
         let (archive, began) = (&node.host()?.archive, Instant::now());
         let failure = tokio::select! {
             biased;
-            stored = archive.store().get(name) => match stored {
-                Ok(Lookup::Found(file)) => return Ok(Some(file)),
+            stored = archive.replay_of_result(self.0) => match stored {
+                Ok(Some(file)) => return Ok(Some(file)),
                 other => other.err(),
             },
             Ok(file) = from_replicas_instead => return Ok(file),
@@ -142,11 +151,17 @@ impl Transfer for Download {
                     tokio::time::sleep(RETRY_DELAY).await;
                 }
                 Err(error) if error.code() == ProblemCode::NotFound => {
-                    if Inspect(self.0).handle(node).await?.turns_lost {
-                        return Err(Refusal::TurnsLost.into());
-                    }
-                    // A lost cell's match may have been rescued between those two requests.
-                    return node.find_archived(self.0, Part::Replay, error).await.map(Some);
+                    return match Inspect(self.0).handle(node).await {
+                        Ok(status) if status.turns_lost => Err(Refusal::TurnsLost.into()),
+                        // It may have been rescued between those two requests.
+                        Ok(_) => node.find_archived(self.0, Part::Replay, error).await.map(Some),
+                        // No status can come to belie a replay that has outlasted its own.
+                        Err(error) if error.code() == ProblemCode::NotFound => {
+                            let stored = archive.find(node, Name::Replay(self.0)).await;
+                            found(stored.unwrap_or_default(), error).map(Some)
+                        }
+                        Err(error) => Err(error),
+                    };
                 }
                 result => return result.map(Some),
             }

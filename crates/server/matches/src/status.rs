@@ -60,11 +60,18 @@ pub(crate) async fn status_after(node: &Matches, id: MatchId, call: Call) -> Res
         let otherwise = match AtLeader(call).handle(node).await {
             Ok(Ok(reply)) => return unless_outranked(node, status_in(reply)?).await,
             Ok(Err(lost @ (Refusal::Sealed | Refusal::MayBeLost))) => {
-                let archived = archived_status(node, id, gone(lost.clone())).await;
+                let archived = match lost {
+                    Refusal::Sealed => rescued_status(node, id, gone(lost.clone())).await,
+                    _ => archived_status(node, id, gone(lost.clone())).await,
+                };
                 return archived.map_err(|error| match error.code() {
                     ProblemCode::NotFound => Error::conflict(lost),
                     _ => error,
                 });
+            }
+            // That is also said of a group which no disk remembers, once it has been given up.
+            Ok(Err(unknown @ Refusal::NoSuchMatch)) => {
+                return rescued_status(node, id, gone(unknown)).await;
             }
             Ok(Err(refusal)) => gone(refusal),
             Err(error) => error,
@@ -76,27 +83,30 @@ pub(crate) async fn status_after(node: &Matches, id: MatchId, call: Call) -> Res
 
 /// Nothing can show that a lost cell never had a match, so none of its ids gets a 404.
 async fn status_in_a_lost_cell(node: &Matches, id: MatchId) -> Result<MatchStatus> {
-    let (archive, cell) = (&node.host()?.archive, id.cell());
-    let look =
-        async || match archived_status(node, id, Error::not_found("it is not archived")).await {
-            Err(error) if error.code() == ProblemCode::NotFound => Ok(None),
-            found => found.map(Some),
-        };
-    if let Some(status) = look().await? {
-        return Ok(status);
-    }
-    if archive.awaits_rescue(id).await.map_err(failed)? {
-        return Err(Error::unavailable(format_args!(
-            "cell {cell} was lost, and its matches are on their way to the archive"
-        )));
+    let found = rescued_status(node, id, Error::not_found("it is not archived")).await;
+    found.map_err(|error| match error.code() {
+        ProblemCode::NotFound => Error::conflict(format_args!(
+            "cell {} was lost, and the store has nothing of this match: it was too young to have been copied, \
+             or it has expired, or it never existed",
+            id.cell()
+        )),
+        _ => error,
+    })
+}
+
+/// The archived status of a match that no replica knows. It is not denied while its group's live copy lists it.
+pub async fn rescued_status(node: &Matches, id: MatchId, otherwise: Error) -> Result<MatchStatus> {
+    let denial = match archived_status(node, id, otherwise).await {
+        Err(error) if error.code() == ProblemCode::NotFound => error,
+        found => return found,
+    };
+    if node.host()?.archive.awaits_rescue(id).await.map_err(failed)? {
+        return Err(Error::unavailable(
+            "the match's hosts were lost, and it is on its way from their live copy to the archive",
+        ));
     }
     // The rescue may have ended between those two requests.
-    look().await?.ok_or_else(|| {
-        Error::conflict(format_args!(
-            "cell {cell} was lost, and the store has nothing of this match: it was too young to have been copied, \
-             or it has expired, or it never existed"
-        ))
-    })
+    archived_status(node, id, denial).await
 }
 
 pub async fn archived_status(node: &Matches, id: MatchId, otherwise: Error) -> Result<MatchStatus> {

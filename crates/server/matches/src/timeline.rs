@@ -33,6 +33,10 @@ impl Rpc for ReadTimeline {
     type Server = Matches;
     type Response = (Timeline, Option<u64>);
 
+    fn is_shown(&self) -> bool {
+        true
+    }
+
     async fn handle(self, node: &Matches) -> Result<Self::Response> {
         let hosts = node.own_hosts();
         let answers = join_all(hosts.iter().map(|host| node.copy_of_timeline(host, self.0))).await;

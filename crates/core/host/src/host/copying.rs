@@ -7,10 +7,10 @@ use crate::host::state::Host;
 use crate::ids::{SegmentId, SegmentNumber};
 use crate::interface::Job;
 use bytes::Bytes;
-use ironfield_core_archive::{Listed, Piece, PieceName};
+use ironfield_core_archive::{Listed, Piece, PieceName, StoppedGroups};
 use ironfield_protocol::format::Needs;
-use ironfield_protocol::{GroupId, MatchId};
-use std::collections::BTreeMap;
+use ironfield_protocol::MatchId;
+use std::collections::{BTreeMap, BTreeSet};
 
 impl Host {
     /// Follows the groups that this host leads. Call it once a second.
@@ -22,18 +22,17 @@ impl Host {
         groups.retain(|&id, _| {
             self.replicas.get(id).and_then(Replica::log).is_some_and(|it| !it.checkpoint.key_group)
         });
-        groups.extend(self.finished_seals().map(|group| (group, 0)));
         self.cx.uploader.copies.follow(self.cx.now, &groups, self.cx.witness.mark);
     }
 
-    /// The sealed groups whose copies this host deletes. They have no leader, so the first host that runs does that, once
-    /// the sealed replicas have archived what they have.
-    fn finished_seals(&self) -> impl Iterator<Item = GroupId> {
-        let (cell, now) = (&self.cx.cell, self.cx.now);
-        let mut running = cell.others().filter(|&it| !cell.is_silent(now, it));
-        let is_archiving = |host| cell.get(host).is_some_and(|it| it.status.has_sealed_matches);
-        let is_due = !is_archiving(cell.me) && running.all(|it| it > cell.me && !is_archiving(it));
-        cell.register.announced_seals.iter().copied().filter(move |_| is_due)
+    /// The groups that have been sealed or given up. They have no leader, so their copies are left to the archive.
+    pub fn stopped_groups(&self) -> StoppedGroups {
+        let (cell, register) = (&self.cx.cell, &self.cx.cell.register);
+        let groups = BTreeSet::from_iter(register.sealed.union(&register.untraced.given_up).copied());
+        let are_disks_done = groups.is_subset(&register.announced_seals)
+            && !self.has_sealed_matches()
+            && !cell.is_another_archiving_a_seal(self.cx.now);
+        StoppedGroups { groups, are_disks_done }
     }
 
     /// Begins at most one job, since making a list holds up the turns for a moment.
@@ -43,13 +42,10 @@ impl Host {
         let may_begin = cx.uploader.may_copy(cx.now);
         let mut copies = std::mem::take(&mut cx.uploader.copies);
         let job = copies.due(cx.now, checkpoint).into_iter().find_map(|id| {
-            let group = replicas.get(id).and_then(Replica::active);
-            let original = group.and_then(Group::original);
-            if original.is_none() && !cx.cell.register.announced_seals.contains(&id) {
-                return None;
-            }
+            let group = replicas.get(id).and_then(Replica::active)?;
+            let original = group.original()?;
             let is_on_disk = |number| cx.segments.has(SegmentId { group: id, number });
-            let draft = |name| Some(draft(group?, name, cx));
+            let draft = |name| draft(group, name, cx);
             let step = copies.begin(cx.now, id, original, is_on_disk, draft, may_begin)?;
             Some(Job::Copy(id, Box::new(step)))
         });

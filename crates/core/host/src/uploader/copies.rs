@@ -114,15 +114,15 @@ impl Copies {
         self.jobs.len() * JOB_BYTES
     }
 
-    /// Reviews a group's copy, and returns the job that begins now. With no `original`, the copy is deleted. `draft`
-    /// makes the piece of a name, and is called only if a job `may_begin`.
+    /// Reviews a group's copy, and returns the job that begins now. `draft` makes the piece of a name, and is
+    /// called only if a job `may_begin`.
     pub fn begin(
         &mut self,
         now: Time,
         group: GroupId,
-        original: Option<Original>,
+        original: Original,
         is_on_disk: impl Fn(SegmentNumber) -> bool,
-        draft: impl FnOnce(PieceName) -> Option<Piece>,
+        draft: impl FnOnce(PieceName) -> Piece,
         may_begin: bool,
     ) -> Option<CopyStep> {
         let copy = self.groups.get_mut(&group)?;
@@ -130,8 +130,8 @@ impl Copies {
         if !may_begin {
             return None;
         }
-        copy.checkpoint = original.map(|it| it.checkpoint.at);
-        let write = original.and_then(|it| copy.next_piece(now, it, is_on_disk)).and_then(draft);
+        copy.checkpoint = Some(original.checkpoint.at);
+        let write = copy.next_piece(now, original, is_on_disk).map(draft);
         let step = copy.next_step(now, original, write);
         match step {
             Some(_) => (copy.review_at, _) = (now, self.jobs.insert(group)),
@@ -188,7 +188,7 @@ impl Copy {
     fn next_step(
         &mut self,
         now: Time,
-        original: Option<Original>,
+        original: Original,
         mut write: Option<Piece>,
     ) -> Option<CopyStep> {
         let Some(stored) = &mut self.stored else { return Some(CopyStep::Look) };
@@ -200,7 +200,7 @@ impl Copy {
         }
         stored.extend(write.as_ref().map(|it| it.name));
         let newest = stored.last().and_then(|it| it.list);
-        let is_unneeded = |name: &PieceName| original.is_none_or(|it| it.can_spare(*name, newest));
+        let is_unneeded = |name: &PieceName| original.can_spare(*name, newest);
         // In this order the newest list goes last, so that an older one never takes its place.
         let delete = Vec::from_iter(stored.extract_if(.., is_unneeded).take(DELETES_MAX));
         if write.is_none() && delete.is_empty() {

@@ -4,14 +4,28 @@ use super::{Store, report_damage};
 use crate::{Result, blocking, layout};
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
+use futures_util::TryStreamExt;
 use ironfield_core_archive::{Piece, PieceName};
 use ironfield_protocol::{CellId, GroupId};
+use std::collections::BTreeSet;
+use std::future::ready;
 
 impl Store {
     /// The groups of `cell` that have a live copy.
     pub(crate) async fn copied_groups(&self, cell: CellId) -> Result<Vec<GroupId>> {
         let names = self.entries(format!("{}/{cell}", layout::LIVE)).await?;
         Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+
+    /// The pieces of all the copies of `cell`.
+    pub(crate) async fn all_pieces(&self, cell: CellId) -> Result<BTreeSet<(GroupId, PieceName)>> {
+        let folder = format!("{}/{cell}", layout::LIVE);
+        let piece = |path: &str| {
+            let (group, name) = path.strip_prefix(&folder)?.strip_prefix('/')?.split_once('/')?;
+            Some((group.parse().ok()?, PieceName::parse(name)?))
+        };
+        let listing = self.list_after(folder.clone(), String::new())?;
+        listing.try_filter_map(|(path, _)| ready(Ok(piece(&path)))).try_collect().await
     }
 
     /// The pieces of a group's live copy, in order.
@@ -45,22 +59,22 @@ impl Store {
         Ok(())
     }
 
-    /// Reads a piece, which is `None` if it is damaged. It fails if the piece has gone since it was listed.
+    /// Reads a piece. It fails if that is damaged, or has gone since it was listed.
     pub(crate) async fn piece(
         &self,
         cell: CellId,
         group: GroupId,
         name: PieceName,
-    ) -> Result<Option<Piece>> {
+    ) -> Result<Piece> {
         let path = path(cell, group, name);
         let file = self.read_file(path.clone()).await?;
         let file = file.with_context(|| format!("{path} has just been deleted"))?;
         let piece = blocking(move || Ok(Piece::decode(group, name, &file))).await?;
         let piece = piece.map_err(|_| anyhow!("only a newer version can read {path}"))?;
-        if piece.is_none() {
+        piece.ok_or_else(|| {
             report_damage(&path);
-        }
-        Ok(piece)
+            anyhow!("{path} is damaged. Restore that object, or delete it to give up its turns")
+        })
     }
 }
 

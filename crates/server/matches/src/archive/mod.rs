@@ -17,24 +17,27 @@ use ironfield_protocol::api::{MatchStatus, ProblemCode};
 use ironfield_server_archive::{Blob, Lookup, Part};
 use tokio::time::Instant;
 
+/// The object of a match that a lookup has found. "Not found" is final for a caller, so it is said only if the store
+/// has just said so.
+pub(crate) fn found(lookup: Lookup<Blob>, otherwise: Error) -> Result<Blob> {
+    match lookup {
+        Lookup::Found(blob) => Ok(blob),
+        Lookup::Unreadable if otherwise.code() == ProblemCode::NotFound => Err(Error::unavailable(
+            "no such match is live, and the archive is out of reach or damaged",
+        )),
+        Lookup::Absent | Lookup::Unreadable => Err(otherwise),
+    }
+}
+
 impl Matches {
-    /// Finds a match's replay or status in the archive, or fails with `otherwise`. "Not found" is final for a
-    /// caller, so it is said only if the store has just said so.
+    /// Finds a match's replay or status in the archive, or fails with `otherwise`.
     pub(crate) async fn find_archived(
         &self,
         id: MatchId,
         part: Part,
         otherwise: Error,
     ) -> Result<Blob> {
-        match self.host()?.archive.find_match(self, id, part).await.unwrap_or_default() {
-            Lookup::Found(blob) => Ok(blob),
-            Lookup::Unreadable if otherwise.code() == ProblemCode::NotFound => {
-                Err(Error::unavailable(
-                    "no such match is live, and the archive is out of reach or damaged",
-                ))
-            }
-            Lookup::Absent | Lookup::Unreadable => Err(otherwise),
-        }
+        found(self.host()?.archive.find_match(self, id, part).await.unwrap_or_default(), otherwise)
     }
 
     /// A match's status, or `None` if no replica and no part of the archive has it. Not every such match gets a

@@ -6,7 +6,7 @@ use ironfield_core_host::Call;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, Digest, FoundingId, MatchId, NodeId, NodeInfo};
 use ironfield_server_archive::{
-    Blob, Cell, Head, HeadsReport, Inquiry, Keeper, Name, News, ProbeAnswer, Whereabouts,
+    Blob, Cell, Head, HeadsReport, Inquiry, Keeper, Name, News, ProbeAnswer, StoppedGroups, Whereabouts,
 };
 use ironfield_server_membership::machines::apart_in_a_trial;
 use ironfield_server_rpc::roll_call::KnownHosts;
@@ -72,6 +72,10 @@ impl Cell for Matches {
     fn inherited_losses(&self) -> Vec<CellId> {
         let view = self.membership.view();
         view.inherited_cells().into_iter().filter(|&it| view.is_lost(it)).collect()
+    }
+
+    fn stopped_groups(&self) -> StoppedGroups {
+        self.host.as_ref().map(|host| host.core.stopped_groups()).unwrap_or_default()
     }
 
     async fn probe(

@@ -11,7 +11,7 @@ use crate::matches::Matches;
 use crate::status::Inspect;
 use futures_util::future::try_join;
 use futures_util::{StreamExt, stream};
-use ironfield_core_search::{Findings, Key, Version};
+use ironfield_core_search::{Filter, Findings, Key, Version};
 use ironfield_protocol::CellId;
 use ironfield_protocol::api::{MatchStatus, ProblemCode};
 use ironfield_server_rpc::resource::Resource;
@@ -118,24 +118,38 @@ impl Matches {
                 Version::OnReplicas => by(deadline, self.call_cell(cell, &Inspect(key.id))).await,
                 _ => by(deadline, self.call_cell(cell, &ArchivedStatus(key.id))).await,
             };
-            (cell, key, version, status)
+            // A cut-off whose result has turned up gives way to that, once a search can find it in its own place.
+            let is_elsewhere = match &status {
+                Ok(status) if matches!(version, Version::CutOff(_)) && Key::of(status) != key => {
+                    by(deadline, self.is_indexed(Key::of(status))).await
+                }
+                _ => Ok(false),
+            };
+            (cell, key, is_elsewhere.and_then(|it| status.map(|status| (!it).then_some(status))))
         };
         let mut statuses =
             stream::iter(found.hits.into_iter().rev()).map(fetch).buffered(CALLS_AT_ONCE);
-        while let Some((cell, key, version, status)) = statuses.next().await {
+        while let Some((cell, key, status)) = statuses.next().await {
             if page.has_too_many_seats() {
                 return Some(key);
             }
             match status {
-                // Its result has turned up, and has a place of its own.
-                Ok(status) if matches!(version, Version::CutOff(_)) && Key::of(&status) != key => {}
-                Ok(status) if page.matches.iter().any(|it| it.id == status.id) => {}
-                Ok(status) => page.matches.push(status),
+                Ok(Some(status)) if page.matches.iter().all(|it| it.id != status.id) => {
+                    page.matches.push(status)
+                }
+                Ok(_) => {}
                 Err(error) if error.code() == ProblemCode::NotFound => {}
                 Err(_) => page.incomplete_cells.extend([cell]),
             }
         }
         found.next
+    }
+
+    async fn is_indexed(&self, key: Key) -> Result<bool> {
+        let filter = Filter { from_unix_s: key.unix_s, newest: Some(key), ..Filter::default() };
+        let search = SearchCell(Search { filter, limit: 1, heirs: Vec::new() });
+        let part = self.call_cell(self.cell_to_read(key.id), &search).await?;
+        Ok(part.found.hits.contains_key(&key))
     }
 }
 

@@ -1,13 +1,13 @@
 //! What a search asks of a cell, and of each of its hosts.
 
 use crate::matches::Matches;
-use crate::status::archived_status;
+use crate::status::{archived_status, rescued_status};
 use futures_util::future::join_all;
 use ironfield_core_host::{Call, Listing, Reply};
 use ironfield_core_search::{Filter, Findings};
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::{CellId, MatchId, NodeId, NodeInfo};
-use ironfield_server_archive::indexers;
+use ironfield_server_archive::{Cell, indexers};
 use ironfield_server_rpc::leader::{AtCore, unexpected};
 use ironfield_server_rpc::resource::Resource;
 use ironfield_server_rpc::roll_call::KnownHosts;
@@ -151,9 +151,11 @@ impl Rpc for SearchStore {
 
     async fn handle(self, node: &Matches) -> Result<Part> {
         let is_informed = node.membership.view().knows_its_inheritance(&self.0.heirs);
+        // In this order, a match that is rescued meanwhile is not missed.
+        let has_rescued = node.host()?.archive.has_rescued_all(node).await.unwrap_or(false);
         let searched = node.host()?.archive.search(node, self.0.filter, self.0.limit).await;
         let (found, is_whole) = searched.map_err(crate::archive::error::failed)?;
-        Ok(Part { found, is_whole: is_whole && is_informed })
+        Ok(Part { found, is_whole: is_whole && is_informed && has_rescued })
     }
 }
 
@@ -166,8 +168,17 @@ impl Rpc for ArchivedStatus {
     type Server = Matches;
     type Response = MatchStatus;
 
+    fn is_shown(&self) -> bool {
+        true
+    }
+
     async fn handle(self, node: &Matches) -> Result<MatchStatus> {
+        let (id, gone) = (self.0, Error::not_found("the archive no longer has it"));
         let _slot = node.host()?.archive.small_reads.acquire().await;
-        archived_status(node, self.0, Error::not_found("the archive no longer has it")).await
+        let is_stopped = node.stopped_groups().groups.contains(&id.group());
+        match is_stopped || node.membership.view().is_lost(id.cell()) {
+            true => rescued_status(node, id, gone).await,
+            false => archived_status(node, id, gone).await,
+        }
     }
 }
