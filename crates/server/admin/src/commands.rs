@@ -9,7 +9,7 @@ use crate::stopped::ensure_stopped;
 use crate::{removal, retirement};
 use ironfield_core_host::{Call, Refusal};
 use ironfield_protocol::api::Cluster;
-use ironfield_protocol::format::Since;
+use ironfield_protocol::format::{Format, OptionalSince};
 use ironfield_protocol::{CellId, GroupId, NodeId};
 use ironfield_server_cell::health::CheckHealth;
 use ironfield_server_membership::RunId;
@@ -45,7 +45,8 @@ pub enum AdminCommand {
     Remove(NodeId, RunId),
     CloseCell {
         as_of: u64,
-        #[serde(default, with = "Since::<4>")]
+        /// A build of format 3 never waits for the keys, so it need not be told.
+        #[serde(default, with = "OptionalSince::<4>")]
         forgets_keys: bool,
     },
     ReopenCell {
@@ -67,6 +68,18 @@ impl Rpc for AdminCommand {
     const IS_REPEATABLE: bool = false;
     type Server = Admin;
     type Response = Cluster;
+
+    /// A newer build must hear of `forgets_keys` even if it is held at format 3.
+    fn is_shown(&self) -> bool {
+        matches!(self, AdminCommand::CloseCell { .. })
+    }
+
+    fn needs(&self) -> Format {
+        match self {
+            AdminCommand::CloseCell { forgets_keys: false, .. } => Format(4),
+            _ => Format::FLOOR,
+        }
+    }
 
     async fn handle(self, node: &Admin) -> Result<Cluster> {
         match self {

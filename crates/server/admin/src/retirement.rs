@@ -10,6 +10,7 @@ use ironfield_core_control::removal::{UNARCHIVED_EVIDENCE, last_files};
 use ironfield_core_host::{Call, Reply, Role};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, NodeInfo};
+use ironfield_server_archive::Lookup;
 use ironfield_server_cell::health::gather;
 use ironfield_server_matches::archive::error::failed;
 use ironfield_server_membership::{Bequest, CellRecord, Draft, Stage};
@@ -25,7 +26,10 @@ use tokio::time::timeout;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-const STORE_PATIENCE: Duration = Duration::from_secs(15);
+
+/// One of each must fit in the 30 s that a caller allows.
+const STORE_PATIENCE: Duration = Duration::from_secs(8);
+const CELL_PATIENCE: Duration = Duration::from_secs(14);
 
 fn etcd_failed(error: anyhow::Error) -> Error {
     Error::caused_by("recording that in etcd", error)
@@ -358,25 +362,74 @@ pub async fn retire(node: &Admin, cell: CellId, accepts_loss: bool, as_of: u64) 
     Ok(())
 }
 
-/// Only a cell that shares the lost one's store can rescue its matches. That store may be lost too, so only the word of
-/// such a cell refuses this one.
+/// Only a cell that shares the store which the lost one used last can rescue its matches. That store may be lost too, and
+/// so may other cells, so a cell that is silent refuses nothing.
 async fn ensure_no_better_heir(node: &Admin, lost: CellId) -> Result<()> {
-    let ask = async |cell| {
-        timeout(STORE_PATIENCE, node.call_cell(cell, &SharesStore(lost))).await.ok()?.ok()
-    };
-    if ask(node.info.cell).await != Some(false) {
+    let (own, mut others) = (node.info.cell, node.membership.view().cells());
+    others.retain(|&cell| cell != lost && cell != own);
+    if others.is_empty() {
         return Ok(());
     }
-    let mut others = node.membership.view().cells();
-    others.retain(|&cell| cell != lost);
+    let ask = async |cell| timeout(CELL_PATIENCE, ask_about_store(node, cell, lost)).await.ok()?;
     let answers = join_all(others.iter().copied().map(ask)).await;
-    match others.into_iter().zip(answers).find(|it| it.1 == Some(true)) {
-        Some((sharer, _)) => Err(nothing_changed(format_args!(
-            "cell {} does not share the archive of cell {lost}, so it could not rescue its matches; \
-             ask a node of cell {sharer}, which does",
-            node.info.cell
-        ))),
-        None => Ok(()),
+    // This cell is asked last, since the lost one may still be writing.
+    let ours = last_use(node, lost).await;
+    let answers = Vec::from_iter(others.into_iter().zip(answers));
+    let sharers = answers.iter().filter_map(|&(cell, answer)| Some((answer?.found()?, cell)));
+    let unsure = answers.iter().find(|it| it.1 == Some(Lookup::Unreadable)).map(|it| it.0);
+    let unsure = match sharers.max() {
+        Some(_) if ours == Lookup::Unreadable => Some(own),
+        Some((used, sharer)) if Some(used) > ours.found() => {
+            return Err(nothing_changed(format_args!(
+                "cell {own} does not share the archive of cell {lost}, so it could not rescue its matches; \
+                 ask a node of cell {sharer}, which does"
+            )));
+        }
+        _ => unsure,
+    };
+    unsure.map_or(Ok(()), |cell| {
+        Err(nothing_changed(format_args!(
+            "cell {cell} cannot read its store, so it is not known which cell can rescue the matches of cell \
+             {lost}; mend that store or move that cell's archive, and give the command again"
+        )))
+    })
+}
+
+/// What `cell` finds of the `lost` one in its store, unless it is silent.
+async fn ask_about_store(node: &Admin, cell: CellId, lost: CellId) -> Option<Lookup<u64>> {
+    if let Ok(answer) = node.call_cell(cell, &LastUse(lost)).await {
+        return Some(answer);
+    }
+    // An older build gives no date, so its word counts only against a store that has nothing of the cell.
+    let shares = node.call_cell(cell, &SharesStore(lost)).await.ok()?;
+    Some(if shares { Lookup::Found(0) } else { Lookup::Absent })
+}
+
+async fn last_use(node: &Admin, lost: CellId) -> Lookup<u64> {
+    let Ok(host) = node.host() else { return Lookup::Unreadable };
+    match timeout(STORE_PATIENCE, host.archive.store().last_used_by(lost)).await {
+        Ok(Ok(used)) => used.map_or(Lookup::Absent, Lookup::Found),
+        _ => Lookup::Unreadable,
+    }
+}
+
+/// Asks a host when that cell last used its store, by the store's clock.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LastUse(CellId);
+
+impl Rpc for LastUse {
+    const NAME: &str = "last-use-of-store";
+    const SINCE: Format = Format(5);
+    type Server = Admin;
+    type Response = Lookup<u64>;
+
+    /// It decides what becomes of a cell's matches, so it is asked even of a cell that is held at an older format.
+    fn is_shown(&self) -> bool {
+        true
+    }
+
+    async fn handle(self, node: &Admin) -> Result<Lookup<u64>> {
+        Ok(last_use(node, self.0).await)
     }
 }
 

@@ -129,6 +129,7 @@ fn rpcs() -> Vec<Route> {
         route::<admin::retirement::ConfirmEmpty>(),
         route::<admin::retirement::CouldInherit>(),
         route::<admin::retirement::SharesStore>(),
+        route::<admin::retirement::LastUse>(),
         route::<matches::timeline::ReadTimeline>(),
         route::<cell::health::report::GetReport>(),
         route::<cell::health::CheckHealth>(),

@@ -3,6 +3,7 @@
 mod client;
 mod own_store;
 mod parts;
+mod prefix;
 mod probe;
 mod rules;
 mod signing;

@@ -47,6 +47,7 @@ mod saves;
 mod set_aside;
 mod store;
 pub mod streaming;
+mod traces;
 mod watchdog;
 
 pub use attachments::{Attached, Attachments};

@@ -3,7 +3,7 @@
 //! A rule goes by each object's date. So it deletes the mark first, and a match's snapshots and forks before the match.
 
 use crate::Archive;
-use crate::layout::{CELLS, FEED, INDEX, REPLAYS};
+use crate::layout::{CELLS, FEED, INDEX, LIVE, REPLAYS};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use std::time::Duration;
@@ -63,7 +63,7 @@ impl Rule {
         self.status == "Enabled"
             && self.expiration.as_ref().is_some_and(deletes)
             && filter.tag.is_empty()
-            && [REPLAYS, FEED, INDEX, CELLS, "witness"].into_iter().any(overlaps)
+            && [REPLAYS, FEED, INDEX, CELLS, LIVE, "witness"].into_iter().any(overlaps)
     }
 }
 

@@ -171,6 +171,7 @@ impl Driver {
                 self.membership.versions().advance_to(self.core.format());
                 self.helpers.board.publish(self.core.stats(), self.time_on_surveys);
                 self.helpers.board.publish_given_up(self.core.given_up());
+                self.helpers.board.publish_stopped_groups(self.core.stopped_groups());
                 self.helpers.board.publish_recorded_hosts(self.core.recorded_hosts());
                 if let Some(are_stalled) = self.helpers.jobs.scan_reads.is_stalled() {
                     self.core.handle(now, Input::ScansStalled(are_stalled));

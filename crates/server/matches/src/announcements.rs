@@ -21,6 +21,10 @@ impl Rpc for Announce {
     type Server = Matches;
     type Response = (TurnNumber, MatchStatus);
 
+    fn is_shown(&self) -> bool {
+        true
+    }
+
     async fn handle(self, node: &Matches) -> Result<Self::Response> {
         match at_leader(node, self.0, self.1).await? {
             Reply::Announced(turn, status) => Ok((turn, *status)),

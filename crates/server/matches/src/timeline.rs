@@ -88,8 +88,8 @@ impl Matches {
                 "part of the archive is out of reach, which may have the match's timeline",
             )),
             Lookup::Absent => {
-                if is_released || Inspect(id).handle(self).await?.replicas.is_empty() {
-                    Err(Error::not_found("the match's timeline was not kept"))
+                if Inspect(id).handle(self).await?.replicas.is_empty() || is_released {
+                    Err(Error::conflict("the match's timeline was not kept"))
                 } else {
                     Err(Error::unavailable("the match's replicas are starting"))
                 }

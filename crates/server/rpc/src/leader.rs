@@ -70,6 +70,10 @@ impl Rpc for AtLeader {
     type Server = Peers;
     type Response = CoreResult;
 
+    fn is_shown(&self) -> bool {
+        matches!(self.0, Call::Inspect(_) | Call::Save(..))
+    }
+
     async fn handle(self, node: &Peers) -> Result<CoreResult> {
         let (id, view) = (match_of(&self.0), node.membership.view());
         // An inherited match can only be in the archive.

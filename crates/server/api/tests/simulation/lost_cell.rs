@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
 
 /// Retries as a backend should.
-async fn insist(world: &World, line: &str, key: Option<u32>, body: Value) -> Answer {
+pub async fn insist(world: &World, line: &str, key: Option<u32>, body: Value) -> Answer {
     for _ in 0..1000 {
         match ask(world, line, key, body.clone()).await {
             Answer { status: 0 | 503, .. } => sleep(ms(200)).await,
@@ -25,16 +25,16 @@ async fn insist(world: &World, line: &str, key: Option<u32>, body: Value) -> Ans
     panic!("{line} is never answered");
 }
 
-async fn get(world: &World, path: String) -> Answer {
+pub async fn get(world: &World, path: String) -> Answer {
     insist(world, &format!("GET /v1/{path}"), None, Value::Null).await
 }
 
-async fn post(world: &World, id: MatchId, verb: &str, body: Value) -> Answer {
+pub async fn post(world: &World, id: MatchId, verb: &str, body: Value) -> Answer {
     let key = Some(fastrand::u32(1000..));
     insist(world, &format!("POST /v1/matches/{id}/{verb}"), key, body).await
 }
 
-async fn replay(world: &World, id: MatchId) -> Replay {
+pub async fn replay(world: &World, id: MatchId) -> Replay {
     Replay::read(&get(world, format!("matches/{id}/replay")).await.body, BODY_BYTES_MAX).unwrap()
 }
 
@@ -204,10 +204,8 @@ pub async fn play(is_calm_first: bool, plays_on: bool) {
             assert!(replay(&heir, line).await.framed().starts_with(kept.framed()));
         }
     }
-    if plays_on {
-        HOSTS.into_iter().for_each(|host| lost.lock().stop(host, lost.now()));
-        sleep(ms(125_000)).await;
-    }
+    HOSTS.into_iter().for_each(|host| lost.lock().stop(host, lost.now()));
+    sleep(ms(125_000)).await;
     let objects = heir.lock().objects.clone();
     let left: Vec<_> = objects.list(Some(&"live/0".into())).try_collect().await.unwrap();
     assert_eq!(left, []);

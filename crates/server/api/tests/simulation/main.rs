@@ -12,6 +12,7 @@ mod host;
 mod lost_cell;
 mod machines;
 mod network;
+mod rescues;
 mod store;
 mod strangers;
 mod world;

@@ -9,7 +9,6 @@ use ironfield_server_net::Keys;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::ReqwestConnector;
 use object_store::multipart::MultipartStore;
-use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
 use std::sync::Arc;
 use std::time::Duration;
@@ -66,8 +65,7 @@ pub fn clients(url: &str, keys: Option<&Keys>) -> Result<Clients> {
     let patiently = RetryConfig { max_retries: 5, retry_timeout: Duration::MAX, backoff };
     let parts = s3.with_credentials(credentials.clone()).with_retry(patiently).build()?;
     let rules = Some(Rules::of(objects.clone()));
-    let [objects, parts] =
-        [objects, parts].map(|it| Arc::new(PrefixStore::new(it, prefix)) as Client);
+    let [objects, parts] = super::prefix::under(prefix, [objects, parts])?;
     Ok(Clients { objects, parts, rules, endpoint })
 }
 

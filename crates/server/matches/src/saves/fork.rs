@@ -7,7 +7,6 @@ use crate::create::{Loading, Making, new_match};
 use crate::matches::Matches;
 use crate::passes;
 use crate::recorded::{Recorded, blocking};
-use crate::replays::Download;
 use crate::saves::request::ForkRequest;
 use crate::saves::rpcs::{AddFork, AssembleSoFar, GetSnapshot, PutSnapshot};
 use crate::status::Inspect;
@@ -29,6 +28,10 @@ impl Matches {
     ) -> Result<Created> {
         let (mut sought, lifetime) =
             (request.without_parent()?, passes::lifetime(request.ticket_ttl_s)?);
+        // A 404 would say that the parent does not exist.
+        sought.cell.map_or(Ok(()), |cell| self.ensure_cell_exists(cell)).map_err(|error| {
+            if error.code() == ProblemCode::NotFound { Error::bad_request(error) } else { error }
+        })?;
         sought.key = key.map(|key| (Digest::of(key), request.fingerprint(id)));
         let (mut fork, log) = match self.find_fork(&sought).await? {
             Some(fork) => (fork, None),
@@ -137,7 +140,7 @@ impl Matches {
         let file = match parent.room.phase {
             _ if parent.turns_lost => return Err(Refusal::TurnsLost.into()),
             Phase::Loading => return Err(Error::conflict("the match is still loading")),
-            Phase::Ended | Phase::CutOff => self.transfer_in(cell, Download(id), None).await?,
+            Phase::Ended | Phase::CutOff => Some(self.download_for(parent).await?),
             _ => {
                 let (leader, turns) =
                     (parent.leader.ok_or_else(leader::unexpected)?, parent.room.turns);
