@@ -169,3 +169,26 @@ fn a_result_in_a_bucket_is_written_once_and_is_safe_once_another_zone_has_heard_
     });
     assert_eq!(attempts, [(1, false), (0, false), (0, true)]);
 }
+
+#[test]
+fn a_rescue_announces_each_ending_once_in_batches_of_bounded_size() {
+    use ironfield_core_archive::Announcements;
+    let (lost, heir) = (ironfield_protocol::CellId(1), ironfield_protocol::CellId(0));
+    let large = |id| MatchStatus { label: "x".repeat(700_000), ..status(id) };
+    let statuses = Vec::from_iter((0..100).map(large));
+    let batches = Announcements::new(lost, Default::default()).add(heir, statuses.clone());
+    assert!(batches.iter().all(|it| serde_json::to_vec(&it.1).unwrap().len() < 16 << 20));
+
+    // Another host goes on where the first has crashed.
+    let mut later = Announcements::new(lost, Default::default());
+    batches[..3].iter().for_each(|it| later.note(&it.1));
+    let rest = later.add(heir, statuses.clone());
+    assert!(rest.iter().map(|it| it.0).eq(batches[3..].iter().map(|it| it.0)));
+    let events = batches[..3].iter().chain(&rest).flat_map(|it| &it.1.events);
+    let ids = events.filter_map(|event| match event {
+        FeedEvent::Result { status } => Some(status.id),
+        _ => None,
+    });
+    assert!(ids.eq(statuses.iter().map(|it| it.id)));
+    assert!(later.add(heir, statuses).is_empty());
+}

@@ -162,3 +162,17 @@ async fn add(node: &Admin, url: &str) -> Result<()> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_build_of_format_3_is_told_to_close_its_cell_only_if_the_keys_may_be_forgotten() {
+        let reaches_it = |forgets_keys| {
+            let order = AdminCommand::CloseCell { as_of: 1, forgets_keys };
+            order.needs() <= Format(3) && Format(3).try_tagged(&order).is_ok()
+        };
+        assert_eq!([true, false].map(reaches_it), [true, false]);
+    }
+}

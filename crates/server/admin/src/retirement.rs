@@ -310,7 +310,9 @@ impl Rpc for ConfirmEmpty {
             ));
         }
         if !host.archive.has_rescued_all(&*node.matches).await.map_err(failed)? {
-            return Err(Error::conflict("it has yet to rescue some matches from their live copies"));
+            return Err(Error::conflict(
+                "it has yet to rescue some matches from their live copies",
+            ));
         }
         let token = fastrand::u64(..);
         if is_sealed {

@@ -260,9 +260,11 @@ impl Archive {
         let streams = self.store.streams_of(&cells).await?;
         // A lost cell may only be cut off, and its hosts then go on archiving.
         let writers = [vec![own], cell.inherited_losses()].concat();
-        let check_ins = try_join_all(writers.into_iter().map(|it| self.store.check_ins(it))).await?;
-        let written =
-            BTreeSet::from_iter(check_ins.into_iter().flatten().filter_map(|it| Some(it.run?.stream)));
+        let check_ins =
+            try_join_all(writers.into_iter().map(|it| self.store.check_ins(it))).await?;
+        let written = BTreeSet::from_iter(
+            check_ins.into_iter().flatten().filter_map(|it| Some(it.run?.stream)),
+        );
         let mut finished = streams.clone();
         finished.retain(|(it, owner)| (*owner != own || do_all_check_in) && !written.contains(it));
         let to_list = &streams - &(&finished & &self.feed.state().finished);

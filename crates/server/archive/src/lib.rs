@@ -60,7 +60,8 @@ pub use heads::Backlog;
 pub use identity::{Home, Inquiry, News, Whereabouts};
 pub use index::indexers;
 pub use ironfield_core_archive::{
-    Attachment, Batch, Ending, Head, HeadsReport, Keeper, Name, PAGE_EVENTS, Positions, StoppedGroups,
+    Attachment, Batch, Ending, Head, HeadsReport, Keeper, Name, PAGE_EVENTS, Positions,
+    StoppedGroups,
 };
 pub use ironfield_server_storage::{Blob, Source};
 pub use lookup::Lookup;

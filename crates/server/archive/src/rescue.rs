@@ -157,7 +157,8 @@ impl Archive {
                     let error = cause_of(error);
                     tracing::warn!(cell = %owner, error, "cannot rescue matches from live copies yet");
                 }
-                let is_idle = outcome.is_ok() && !self.rescues.with(owner, |it| it.watch.has_copies());
+                let is_idle =
+                    outcome.is_ok() && !self.rescues.with(owner, |it| it.watch.has_copies());
                 *earliest = Instant::now() + LOOK_EVERY;
                 *latest = Instant::now() + if is_idle { IDLE_LOOK_EVERY } else { LOOK_EVERY };
             }
@@ -229,7 +230,8 @@ impl Archive {
         // The batch expires, and must not then be written again.
         if !self.store.has(layout::rescued_path(lost)).await? {
             let (heir, what) = (self.store.cell, Rescued::Cell(lost));
-            self.announce_rescue(vec![(what.batch_name(heir), what.batch(heir, Vec::new()))]).await?;
+            self.announce_rescue(vec![(what.batch_name(heir), what.batch(heir, Vec::new()))])
+                .await?;
             self.store.put_empty(layout::rescued_path(lost)).await?;
         }
         Ok(())

@@ -45,7 +45,9 @@ impl Matches {
                 let seating = Seating { is_sealed: status.is_sealed(), ledger: status.room.ledger };
                 (blob, Some((status.result.unwrap_or_default(), status.room.remarks, seating)))
             }
-            false => (self.transfer_in(cell, Download(id), None).await?.ok_or_else(unexpected)?, None),
+            false => {
+                (self.transfer_in(cell, Download(id), None).await?.ok_or_else(unexpected)?, None)
+            }
         };
         if codec == Codec::Zstd && !with_result {
             return Ok(ReplayFile { reader: Box::new(blob.reader()), len: Some(blob.size()) });
@@ -66,7 +68,9 @@ impl Matches {
     pub(crate) async fn download_for(&self, status: &MatchStatus) -> Result<Blob> {
         let (id, cell, ending) = (status.id, self.cell_to_read(status.id), Ending::of(status));
         let blob = self.transfer_in(cell, Download(id), None).await?.ok_or_else(unexpected)?;
-        if ending != Ending::Result && Ending::of(&self.call_cell(cell, &Inspect(id)).await?) != ending {
+        if ending != Ending::Result
+            && Ending::of(&self.call_cell(cell, &Inspect(id)).await?) != ending
+        {
             return Err(Error::unavailable("more of the match has just turned up"));
         }
         Ok(blob)

@@ -8,8 +8,8 @@ use crate::ids::{SegmentId, SegmentNumber};
 use crate::interface::Job;
 use bytes::Bytes;
 use ironfield_core_archive::{Listed, Piece, PieceName, StoppedGroups};
-use ironfield_protocol::format::Needs;
 use ironfield_protocol::MatchId;
+use ironfield_protocol::format::Needs;
 use std::collections::{BTreeMap, BTreeSet};
 
 impl Host {
@@ -28,7 +28,8 @@ impl Host {
     /// The groups that have been sealed or given up. They have no leader, so their copies are left to the archive.
     pub fn stopped_groups(&self) -> StoppedGroups {
         let (cell, register) = (&self.cx.cell, &self.cx.cell.register);
-        let groups = BTreeSet::from_iter(register.sealed.union(&register.untraced.given_up).copied());
+        let groups =
+            BTreeSet::from_iter(register.sealed.union(&register.untraced.given_up).copied());
         let are_disks_done = groups.is_subset(&register.announced_seals)
             && !self.has_sealed_matches()
             && !cell.is_another_archiving_a_seal(self.cx.now);

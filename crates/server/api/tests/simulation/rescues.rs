@@ -172,7 +172,8 @@ fn a_cell_that_plays_on_keeps_its_pieces_and_loses_neither_turns_nor_younger_mat
         stop(lost);
         sleep(ms(SETTLED_WITHIN)).await;
         for MatchStatus { id, room, .. } in played {
-            let (turns, events) = (kept(heir, id).await, events(heir, &mut String::new(), id).await);
+            let (turns, events) =
+                (kept(heir, id).await, events(heir, &mut String::new(), id).await);
             assert!(turns >= room.turns && events[1..] == [(turns, false)], "{events:?}");
         }
         assert_eq!(objects(lost, "live/0").await, []);

@@ -35,7 +35,9 @@ pub fn under<const N: usize>(
         let at = |path: &Path| Arc::new(PrefixStore::new(client.clone(), path.clone())) as Client;
         match literal == encoded {
             true => at(&literal),
-            false => Arc::new(Either { both: [at(&literal), at(&encoded)], chosen: Arc::clone(&chosen) }),
+            false => {
+                Arc::new(Either { both: [at(&literal), at(&encoded)], chosen: Arc::clone(&chosen) })
+            }
         }
     }))
 }
@@ -78,7 +80,12 @@ impl fmt::Display for Either {
 
 #[async_trait]
 impl ObjectStore for Either {
-    async fn put_opts(&self, path: &Path, bytes: PutPayload, options: PutOptions) -> Result<PutResult> {
+    async fn put_opts(
+        &self,
+        path: &Path,
+        bytes: PutPayload,
+        options: PutOptions,
+    ) -> Result<PutResult> {
         self.client().await?.put_opts(path, bytes, options).await
     }
 
@@ -94,7 +101,10 @@ impl ObjectStore for Either {
         self.client().await?.get_opts(path, options).await
     }
 
-    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
         self.stream(|it| it.delete_stream(paths))
     }
 
@@ -103,7 +113,11 @@ impl ObjectStore for Either {
         self.stream(move |it| it.list(prefix.as_ref()))
     }
 
-    fn list_with_offset(&self, prefix: Option<&Path>, offset: &Path) -> BoxStream<'static, Result<ObjectMeta>> {
+    fn list_with_offset(
+        &self,
+        prefix: Option<&Path>,
+        offset: &Path,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
         let (prefix, offset) = (prefix.cloned(), offset.clone());
         self.stream(move |it| it.list_with_offset(prefix.as_ref(), &offset))
     }
@@ -123,11 +137,22 @@ impl MultipartStore for Either {
         self.client().await?.create_multipart(path).await
     }
 
-    async fn put_part(&self, path: &Path, id: &MultipartId, number: usize, bytes: PutPayload) -> Result<PartId> {
+    async fn put_part(
+        &self,
+        path: &Path,
+        id: &MultipartId,
+        number: usize,
+        bytes: PutPayload,
+    ) -> Result<PartId> {
         self.client().await?.put_part(path, id, number, bytes).await
     }
 
-    async fn complete_multipart(&self, path: &Path, id: &MultipartId, parts: Vec<PartId>) -> Result<PutResult> {
+    async fn complete_multipart(
+        &self,
+        path: &Path,
+        id: &MultipartId,
+        parts: Vec<PartId>,
+    ) -> Result<PutResult> {
         self.client().await?.complete_multipart(path, id, parts).await
     }
 

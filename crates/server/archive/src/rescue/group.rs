@@ -70,7 +70,8 @@ impl Archive {
 
     async fn announcements(&self, cell: CellId, group: GroupId) -> Result<Announcements> {
         let mut announced = Announcements::new(cell, group);
-        while let Some(file) = self.read_sound(announced.next().batch_name(self.store.cell)).await? {
+        while let Some(file) = self.read_sound(announced.next().batch_name(self.store.cell)).await?
+        {
             announced.note(&read_json(file).await?);
         }
         Ok(announced)

@@ -122,6 +122,8 @@ fn a_lost_cells_matches_are_cut_off_once_and_play_on_in_another() {
     let whole = Game::join(&fork).play_out(&api, Some(snapshot));
     assert!(whole.framed().starts_with(kept.framed()));
 
+    // They are kept for this long, in case their cell still runs.
+    std::thread::sleep(std::time::Duration::from_secs(100));
     let folder = lab.store.objects().join("live/2");
     until("the copies are deleted", || (!folder.exists()).then_some(()));
 }

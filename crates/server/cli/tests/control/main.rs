@@ -27,6 +27,7 @@ mod forged_records;
 mod forgeries;
 mod gone_matches;
 mod health;
+mod heirs;
 mod hung_watches;
 mod identity;
 mod import;

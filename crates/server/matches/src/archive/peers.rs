@@ -6,7 +6,8 @@ use ironfield_core_host::Call;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, Digest, FoundingId, MatchId, NodeId, NodeInfo};
 use ironfield_server_archive::{
-    Blob, Cell, Head, HeadsReport, Inquiry, Keeper, Name, News, ProbeAnswer, StoppedGroups, Whereabouts,
+    Blob, Cell, Head, HeadsReport, Inquiry, Keeper, Name, News, ProbeAnswer, StoppedGroups,
+    Whereabouts,
 };
 use ironfield_server_membership::machines::apart_in_a_trial;
 use ironfield_server_rpc::roll_call::KnownHosts;
