@@ -61,6 +61,8 @@ The time to send the bytes was not measured apart. No build without copies was r
 
 ## What is left
 
+The rescue has [since been made to repeat](repeated-rescues.md), which settles the second and the last of these.
+
 - A lost cell's players may hold up to 30 s more of turns. A fork could take a tail on which two opposed seats agree. That needs the SDKs to keep and offer it.
 - A group that is sealed in a living cell does not use its copy, which may have turns or matches that no remaining disk has. The copy is deleted.
 - If the store refuses deletions for the two hours before an empty group is disbanded, that group's last pieces stay.

@@ -1,0 +1,25 @@
+# A force-close deleted its group's live copy unread
+
+**State:** fixed. **Found by:** an independent test of suspected losses.
+
+## How it showed
+
+The store had 150 turns of each of six matches, and their replays got the 36 that a stale survivor had. Younger matches got a 409. With all three disks destroyed, 72 turns in the store became a 404.
+
+## Cause
+
+The first running host deleted the copy of every announced seal, and nothing read it first.
+
+## Fix
+
+The core deletes no such copy any more. It names the stopped groups, and the archive rescues them as it does a lost cell's, once the running replicas have archived what they have.
+A match that the copy lists gets a 503 until then, searches call the cell incomplete, and `close-cell` waits.
+
+## Test
+
+`a_force_close_keeps_the_turns_of_the_copy_that_its_last_disk_lacks` and `a_group_that_no_disk_remembers_is_rescued_from_its_copy`.
+
+## Cost
+
+A 404 for an unknown id takes one more listing and a second look for its status, and a read of the newest piece if its group has a copy. A cell that has ever force-closed a group lists its copies every 30 s on each host, and once for each search.
+An event is repeated if the copy has exactly the turns or the result that a disk had. A host of 0.4 in the same cell may still delete the copy.
