@@ -387,7 +387,8 @@ async fn ensure_no_better_heir(node: &Admin, lost: CellId) -> Result<()> {
                  ask a node of cell {sharer}, which does"
             )));
         }
-        _ => unsure,
+        // Another cell's outage must not hold up the rescue in a cell that has the lost one's objects.
+        _ => unsure.filter(|_| ours.found().is_none()),
     };
     unsure.map_or(Ok(()), |cell| {
         Err(nothing_changed(format_args!(

@@ -54,11 +54,8 @@ fn a_cell_that_has_only_the_store_which_the_lost_one_has_left_is_not_its_heir() 
         })
     };
     await_refusal("ask a node of cell 3");
-    for cell in [1, 3] {
-        (1..=3).for_each(|host| lab.switch(10 * cell + host, "archive_down on"));
-        await_refusal(&format!("cell {cell} cannot read its store"));
-        (1..=3).for_each(|host| lab.switch(10 * cell + host, "archive_down off"));
-    }
+    [11, 12, 13].into_iter().for_each(|host| lab.switch(host, "archive_down on"));
+    await_refusal("cell 1 cannot read its store");
     until("the right cell takes the order", || {
         lab.run(31, "admin retire-cell 2 --accept-loss").status.success().then_some(())
     });
