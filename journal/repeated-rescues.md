@@ -32,4 +32,5 @@ We first meant to have a search wait for the object `rescued`. That says nothing
 ## What is left
 
 - A segment that is later than the newest list is not used, since it may be of a history that backups have undone. That is at most 32 s of turns.
+- The groups that `accept-damage --untraced` gives up have no names, so their copies are neither rescued nor deleted. `accept-damage G` before it does rescue one.
 - A result whose cell stores nothing after its status, and whose copy had been deleted, has no event.

@@ -18,6 +18,7 @@ A match that the copy lists gets a 503 until then, searches call the cell incomp
 ## Test
 
 `a_force_close_keeps_the_turns_of_the_copy_that_its_last_disk_lacks` and `a_group_that_no_disk_remembers_is_rescued_from_its_copy`.
+The older tests of what the disks alone keep now remove the copy first, since whether it had their last turns was a matter of timing.
 
 ## Cost
 

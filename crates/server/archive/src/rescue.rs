@@ -20,8 +20,8 @@ const REVIEW_EVERY: Duration = Duration::from_millis(250);
 /// Each host begins this much later than the one before it, so that a small cell is rescued by one.
 const STAGGER: Duration = Duration::from_secs(2);
 
-/// After a seal, its replicas have this long to say that they have matches to archive.
-const DISKS_HEARD_WITHIN: Duration = Duration::from_secs(2);
+/// Running hosts hear of a seal within this time, and of the matches that its replicas have to archive.
+const HEARD_WITHIN: Duration = Duration::from_secs(2);
 
 /// Copies are looked at this often. If there are none, they are still looked for, since their writers may return.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -82,13 +82,23 @@ impl Rescues {
 
 impl Archive {
     /// Whether a match that no replica has may yet get a status from its group's live copy.
-    pub async fn awaits_rescue(&self, id: MatchId) -> Result<bool> {
+    pub async fn awaits_rescue(&self, cell: &impl Cell, id: MatchId) -> Result<bool> {
         let pieces = self.store.pieces(id.cell(), id.group()).await?;
-        let _slot = self.rescues.lookups.acquire().await;
-        let list = self.newest_list(id.cell(), id.group(), &pieces).await?;
-        let is_listed = list.iter().any(|it| it.status.id == id);
-        self.rescues.with(id.cell(), |it| it.is_awaited |= is_listed);
-        Ok(is_listed)
+        let list = {
+            let _slot = self.rescues.lookups.acquire().await;
+            self.newest_list(id.cell(), id.group(), &pieces).await?
+        };
+        if list.iter().all(|it| it.status.id != id) {
+            return Ok(false);
+        }
+        let is_watched =
+            || self.orphans(cell).get(&id.cell()).is_some_and(|it| it.include(id.group()));
+        // The host that has just denied the match may have heard of an order sooner than this one.
+        if !is_watched() {
+            sleep(HEARD_WITHIN).await;
+        }
+        self.rescues.with(id.cell(), |it| it.is_awaited = true);
+        Ok(is_watched())
     }
 
     /// Whether every match that a copy with no leader lists is in the archive and in the feed.
@@ -140,7 +150,7 @@ impl Archive {
             for (owner, orphans) in all {
                 let (orphans, earliest, latest) = due.entry(owner).or_insert_with(|| {
                     let earlier = cell.keepers().into_iter().filter(|it| it.id < cell.me());
-                    let for_disks = DISKS_HEARD_WITHIN * u32::from(owner == self.store.cell);
+                    let for_disks = HEARD_WITHIN * u32::from(owner == self.store.cell);
                     let at = Instant::now() + for_disks + STAGGER * earlier.count() as u32;
                     (orphans, at, at)
                 });

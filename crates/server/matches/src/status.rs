@@ -100,7 +100,7 @@ pub async fn rescued_status(node: &Matches, id: MatchId, otherwise: Error) -> Re
         Err(error) if error.code() == ProblemCode::NotFound => error,
         found => return found,
     };
-    if node.host()?.archive.awaits_rescue(id).await.map_err(failed)? {
+    if node.host()?.archive.awaits_rescue(node, id).await.map_err(failed)? {
         return Err(Error::unavailable(
             "the match's hosts were lost, and it is on its way from their live copy to the archive",
         ));

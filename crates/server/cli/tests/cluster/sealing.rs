@@ -24,6 +24,12 @@ fn seal_all(cell: &Cell, at: NodeId) {
     });
 }
 
+/// Leaves the force-close of a stopped group with only what the disks have.
+pub fn lose_live_copy(cell: &Cell, game: &Match) {
+    let copy = cell.cluster.store().objects().join(format!("live/0/{}", game.id.group()));
+    assert!(std::fs::remove_dir_all(&copy).is_ok() || !copy.exists());
+}
+
 /// Starts a host with no restart marker.
 fn reboot(cell: &Cell, host: NodeId) {
     let nowhere = cell.dir.path().join("no-marker");
@@ -75,6 +81,7 @@ fn a_deposed_leaders_unsaved_turns_are_not_kept_and_the_match_is_resumed_under_a
     assert!(!listed.status.success() && errors(&listed).contains(&game.id.to_string()));
     assert!(has_problem(&cell, &remedy), "to list them has changed something");
 
+    lose_live_copy(&cell, &game);
     seal_all(&cell, leader);
     let (file, kept) = check_prefix(&cell, &game);
     assert!(kept + 2 >= shared && kept < head(&game));
@@ -136,6 +143,7 @@ fn a_sealed_match_gets_its_replay_once_its_last_segment_can_be_read_again() {
     until("they have stopped", || {
         has_problem(&cell, &format!("accept-damage {}", game.id.group()))
     });
+    lose_live_copy(&cell, &game);
     seal_all(&cell, hosts[0]);
     // It is read again for this long, which would use up most of the next wait.
     std::thread::sleep(std::time::Duration::from_secs(20));

@@ -82,6 +82,7 @@ fn a_read_only_key_gets_the_replay_of_a_fork_whose_parent_was_lost_in_a_seal() {
     (1..=2).for_each(|host| std::fs::remove_dir_all(lab.path(&format!("data-{host}"))).unwrap());
     (1..=3).for_each(|host| lab.start(host));
     lab.await_problem(3, &format!("accept-damage {}", parent.group()));
+    crate::lost_cells::lose_live_copies(&lab.store.objects());
     until("the parent is given up", || {
         lab.run(3, "admin accept-damage --all --yes");
         says(get(&api, parent, ""), "group was sealed").then_some(())

@@ -168,3 +168,9 @@ fn a_cell_that_was_only_cut_off_plays_on_and_its_result_outranks_the_cut_off() {
     assert!(second.turns().map(|it| it.link()).take(common.len()).eq(common));
     assert_ne!(first.link(), second.link());
 }
+
+/// Leaves a force-close with only what the disks have. Call it once the group has stopped.
+pub fn lose_live_copies(objects: &std::path::Path) {
+    let copies = objects.join("live");
+    assert!(std::fs::remove_dir_all(&copies).is_ok() || !copies.exists());
+}

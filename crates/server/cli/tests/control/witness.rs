@@ -98,6 +98,7 @@ fn a_player_whose_removal_a_seal_has_lost_comes_back_by_neither_a_fork_nor_an_up
     await_records(&lab);
     restore(&mut lab);
     lab.await_problem(1, &format!("Group {} stands still", id.group()));
+    crate::lost_cells::lose_live_copies(&lab.path("s3/bucket"));
     lab.run_ok(1, &format!("admin accept-damage {}", id.group()));
     let api = lab.api(1);
     let status = api.status_once(id, |status| status.cut_off.is_some());

@@ -53,6 +53,7 @@ fn an_accepted_loss_revives_no_archived_match_even_while_the_archive_cannot_be_r
 
 /// Accepts the loss of both, and seals the groups of these matches once they have stopped.
 fn seal_without_hosts_1_and_2(lab: &Lab, ids: &[MatchId]) {
+    crate::lost_cells::lose_live_copies(&lab.store.objects());
     let groups = BTreeSet::from_iter(ids.iter().map(|id| format!("accept-damage {}", id.group())));
     for line in ["accept-loss 1".into(), "accept-loss 2".into()].into_iter().chain(groups) {
         until(&line, || lab.run(3, &format!("admin {line}")).status.success().then_some(()));
