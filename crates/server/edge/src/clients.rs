@@ -16,7 +16,7 @@ use ironfield_core_edge::{ConnId, Edge, Job, Source, Upcoming};
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::Time;
 use ironfield_server_webtransport::Port;
-use ironfield_transport_udp::{Caller, Event as DatagramEvent};
+use ironfield_transport_udp::{Caller, Event as DatagramEvent, Packets};
 use mio::event::Event;
 use mio::{Registry, Token};
 use slab::Slab;
@@ -100,6 +100,15 @@ impl Clients {
 
     pub fn webtransport(&mut self) -> Option<&mut Port> {
         self.scratch.webtransport.as_mut()
+    }
+
+    /// The packets that have come over UDP so far.
+    pub fn received(&self) -> Packets {
+        self.scratch.udp.as_ref().map(|udp| udp.server.received()).unwrap_or_default()
+    }
+
+    pub fn copied(&self) -> Packets {
+        self.scratch.copied
     }
 
     /// Accepts one batch of the connections that wait at a listener, and asks for another task
@@ -186,9 +195,12 @@ impl Clients {
     pub fn receive_datagrams(&mut self, now: Time, edge: &mut Edge) -> bool {
         let udp = self.scratch.udp.as_mut();
         let has_unread = udp.is_some_and(|udp| udp.receive(now, live::Intake { now, edge }));
-        while let Some(caller) = self.udp().and_then(|udp| udp.server.next_caller()) {
-            let source = Source { ip: caller.ends.client.ip(), is_verified: caller.is_verified };
-            let id = self.add(now, now, Slot::Calling(caller), source, edge);
+        let source = |it: Caller| Source { ip: it.ends.client.ip(), is_verified: it.is_verified };
+        while let Some(udp) = self.udp()
+            && let Some(caller) =
+                udp.server.next_caller_if(|it| edge.lets_in(now, source(it), it.is_new))
+        {
+            let id = self.add(now, now, Slot::Calling(caller), source(caller), edge);
             edge.readable(now, id);
         }
         while let Some(udp) = &mut self.scratch.udp
@@ -201,13 +213,10 @@ impl Clients {
             } else {
                 udp.adopt(handle, ConnId(self.slots.vacant_key()));
                 let source = Source { ip: udp.server.address(handle).ip(), is_verified: true };
-                self.add(
-                    now,
-                    now,
-                    Client::slot(ClientStream::new(Transport::Datagram(handle), false)),
-                    source,
-                    edge,
-                )
+                let slot = Client::slot(ClientStream::new(Transport::Datagram(handle), false));
+                let id = self.add(now, now, slot, source, edge);
+                edge.note_handshake(now, id);
+                id
             };
             if self.slots.contains(id.0) {
                 self.retry(now, id, has_hung_up, edge);
@@ -292,6 +301,7 @@ impl Clients {
                 Ok(Some(Received { raw_len, bytes })) => {
                     edge.receive(now, id, raw_len, bytes);
                     len_so_far += raw_len.max(bytes.len());
+                    client.stream.set_live(edge.is_for_a_player(id), &mut self.scratch);
                     if edge.expects_upload(id) {
                         client.stream.transport.widen(&mut self.scratch.udp);
                     }

@@ -12,14 +12,15 @@ use crate::egress::Egress;
 use crate::handle::{Command, Shared};
 use crate::listeners::Listener;
 use crate::pass_shares::NodeShares;
-use crate::sheddable::SheddableTime;
+use crate::sheddable::{self, SheddableTime};
 use crate::upstream_ids::UpstreamIds;
-use crate::{Config, Tuning};
+use crate::{Config, Tuning, thinning};
 use ironfield_core_edge::{Edge, Job, SWEEP, Stats, Task, UpstreamEffect};
 use ironfield_protocol::Time;
 use ironfield_server_net::{
     PeerConfig, PeerConnections, PeerEvent, Purpose, Timer, UDP_BATCH, clock, wait_for_events,
 };
+use ironfield_transport_udp::Packets;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use std::io;
@@ -47,6 +48,9 @@ const OTHER_EDGES_EVERY: Duration = Duration::from_secs(1);
 /// A thread that has had work left over for this long is short of time. A failover's reconnects
 /// take less, where there is room for them.
 const BEHIND_AFTER: Duration = Duration::from_millis(500);
+
+/// If reading its clients takes a thread this long, it polls its hosts again before it reads those.
+const STALE_AFTER: Duration = Duration::from_millis(20);
 
 /// How long a thread may sleep after a pass.
 #[derive(Clone, Copy)]
@@ -80,6 +84,8 @@ pub struct Worker {
     /// When the thread last had nothing left to do.
     caught_up_at: Time,
     is_caught_up: bool,
+    /// What the sockets have been told of [`Edge::thinning`].
+    thinning: u32,
     maintenance_due: Time,
     other_edges_due: Time,
     keys_version: u64,
@@ -129,6 +135,7 @@ impl Worker {
             upstream_events: Events::with_capacity(EVENTS_MAX),
             events: Events::with_capacity(EVENTS_MAX),
             is_caught_up: true,
+            thinning: 0,
             out: Vec::new(),
             egress: Egress::default(),
             caught_up_at: clock::now(),
@@ -164,9 +171,14 @@ impl Worker {
         if began >= self.maintenance_due {
             self.maintain(began)?;
         }
-        let turns_before = self.edge.stats().turns_received;
-        let has_unread = self.report_what_is_ready(began);
-        self.perform_tasks(began);
+        let turns_before = self.edge.turns_received().0;
+        let packets_before = self.clients.received();
+        let has_unread = self.report_clients(began);
+        let heard_at = clock::now();
+        self.sheddable.outside_tasks +=
+            sheddable::share(heard_at - began, packets_before, self.clients.received());
+        let read_at = self.report_hosts(began, heard_at);
+        self.perform_tasks(read_at);
         let took = clock::now() - began;
         self.shared.note_slice(took);
         self.sheddable.note_slice(took);
@@ -185,7 +197,7 @@ impl Worker {
         } else if let Some(host) = &self.config.own_host {
             let last_read = Some(host.next_close() - READ_BEFORE_CLOSE).filter(|&it| it > began);
             Wait::ForHosts(last_read.unwrap_or(Time::NEVER).min(began + upstream_batch.max(tick)))
-        } else if self.edge.stats().turns_received > turns_before {
+        } else if self.edge.turns_received().0 > turns_before {
             // More turns are probably coming, and are taken together.
             Wait::Until(began + tick)
         } else {
@@ -217,8 +229,8 @@ impl Worker {
         }
     }
 
-    /// Tells the edge what has arrived. Returns whether some packets had to be left unread.
-    fn report_what_is_ready(&mut self, now: Time) -> bool {
+    /// Tells the edge what has arrived from clients. Returns whether some packets had to be left unread.
+    fn report_clients(&mut self, now: Time) -> bool {
         let mut has_upstream_events = false;
         for event in &self.events {
             match event.token().0 {
@@ -241,13 +253,27 @@ impl Worker {
         let has_unread = self.clients.receive_datagrams(now, &mut self.edge);
         self.clients.receive_copies(now, &mut self.edge);
         self.clients.drop_displaced(now, &mut self.edge);
+        has_unread
+    }
+
+    /// Tells the edge what has arrived from hosts, in the pass that `began` then and had heard its clients at
+    /// `heard_at`. Returns when the hosts were read.
+    fn report_hosts(&mut self, began: Time, heard_at: Time) -> Time {
+        // The pings that follow bear this time. If it were long past, their answers would seem overdue at once.
+        let now = if heard_at - began >= STALE_AFTER { heard_at } else { began };
+        if now != began {
+            self.poll_upstreams(Some(Duration::ZERO));
+        }
+        let turns_before = turns_received(&self.edge);
         self.read_upstreams(now);
         self.edge.tick(now);
+        self.sheddable.outside_tasks +=
+            sheddable::share(clock::now() - heard_at, turns_before, turns_received(&self.edge));
         self.edge.request(Job::FlushUpstreams, now);
         if let Some(called_at) = self.listeners.iter().filter_map(|it| it.called_at).min() {
             self.edge.request(Job::Accept, called_at);
         }
-        has_unread
+        now
     }
 
     /// Performs the tasks of one time slice, which began at `began`.
@@ -297,8 +323,16 @@ impl Worker {
         if let Some(port) = self.clients.webtransport() {
             port.flush();
         }
-        let Some(udp) = self.clients.udp() else { return };
+        let Some(udp) = self.clients.udp().filter(|_| !self.edge.holds_packets()) else { return };
+        let (began, mut before) = (clock::now(), udp.server.sent());
+        // Those that wait in the batch are players' turns, which have been counted.
+        (before.all, before.live) =
+            (before.all - udp.unsent(), before.live.saturating_sub(udp.unsent()));
         udp.send_prompt(now);
+        if !self.edge.is_task_sheddable() {
+            self.sheddable.outside_tasks +=
+                sheddable::share(clock::now() - began, before, udp.server.sent());
+        }
         if udp.server.has_bulk() {
             self.edge.request(Job::Transmit, now);
         }
@@ -342,6 +376,16 @@ impl Worker {
         self.upstreams.flush(now);
     }
 
+    fn follow_thinning(&mut self) {
+        let halvings = self.edge.thinning();
+        if std::mem::replace(&mut self.thinning, halvings) != halvings
+            && let Some(udp) = self.clients.udp()
+            && let Err(error) = thinning::set(udp.socket(), &self.listeners, halvings)
+        {
+            tracing::warn!(%error, "could not change how many callers the kernel drops");
+        }
+    }
+
     /// Picks up new keys and the handle's commands, and publishes metrics. This is done once
     /// in each [`SWEEP`], and a thread without clients wakes only for it.
     fn maintain(&mut self, now: Time) -> ControlFlow<()> {
@@ -355,6 +399,7 @@ impl Worker {
         }
         let processor_us = clock::thread_processor_time().as_micros() as u64;
         let mut stats = Stats { processor_us, ..self.edge.stats() };
+        self.follow_thinning();
         let is_behind = now - self.caught_up_at >= BEHIND_AFTER;
         if is_behind {
             self.edge.note_short_of_time(now);
@@ -369,7 +414,9 @@ impl Worker {
         stats.sheddable_us = self.sheddable.read(stats.sheddable_us, processor_us);
         if let Some(port) = self.clients.webtransport() {
             port.set_short(is_behind || stats.congested_threads > 0);
-            stats.processor_us += port.processor_us();
+            let quic_us = port.processor_us();
+            stats.processor_us += quic_us;
+            stats.sheddable_us += self.sheddable.read_quic(quic_us, self.clients.copied());
         }
         self.edge.set_short_of_packets(stats.congested_threads > 0);
         let wire_bytes = self.clients.read_lines(self.config.membership.me(), &mut self.edge);
@@ -390,4 +437,9 @@ impl Worker {
         }
         ControlFlow::Continue(())
     }
+}
+
+fn turns_received(edge: &Edge) -> Packets {
+    let (all, for_spectators) = edge.turns_received();
+    Packets { all, live: all - for_spectators }
 }

@@ -42,6 +42,7 @@ mod moves;
 mod openapi;
 mod operator;
 mod ordinary_buckets;
+mod pages;
 mod passes;
 mod player;
 mod regions;

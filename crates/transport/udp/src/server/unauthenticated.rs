@@ -25,6 +25,8 @@ pub struct Caller {
     pub ends: Ends,
     /// Whether it has echoed a cookie. If not, its address may be forged.
     pub is_verified: bool,
+    /// Whether its packet is an `Init` with no cookie, true or false.
+    pub is_new: bool,
 }
 
 pub enum Wanted {
@@ -51,21 +53,30 @@ struct Request {
 #[derive(Default)]
 pub struct Unauthenticated {
     requests: HashMap<Ends, Request>,
+    /// The requests that the driver has not been asked about. Most of a crowd's get no further.
+    arrived: VecDeque<(Caller, Request)>,
     unreported: VecDeque<Caller>,
 }
 
 impl Unauthenticated {
-    /// Notes a sender's newest request. A request that may be forged never replaces a verified one.
-    pub fn note(&mut self, now: Time, ends: Ends, request: Wanted) {
+    pub fn note(&mut self, now: Time, ends: Ends, is_new: bool, wanted: Wanted) {
+        let caller = Caller { ends, is_verified: wanted.is_verified(), is_new };
+        self.arrived.push_back((caller, Request { wanted, since: now }));
+    }
+
+    /// Keeps a sender's newest request, and returns whether it had none waiting. A request that may be forged never
+    /// replaces a verified one.
+    fn keep(&mut self, ends: Ends, request: Request) -> bool {
         match self.requests.entry(ends) {
             Entry::Occupied(noted)
-                if noted.get().wanted.is_verified() && !request.is_verified() => {}
-            Entry::Occupied(mut noted) => noted.get_mut().wanted = request,
+                if noted.get().wanted.is_verified() && !request.wanted.is_verified() => {}
+            Entry::Occupied(mut noted) => noted.get_mut().wanted = request.wanted,
             Entry::Vacant(place) => {
-                self.unreported.push_back(Caller { ends, is_verified: request.is_verified() });
-                place.insert(Request { wanted: request, since: now });
+                place.insert(request);
+                return true;
             }
         }
+        false
     }
 }
 
@@ -77,7 +88,21 @@ impl Server {
 
     /// Takes the next sender that has begun to wait for an answer.
     pub fn next_caller(&mut self) -> Option<Caller> {
+        while let Some(caller) = self.next_caller_if(|_| true) {
+            self.callers.unreported.push_back(caller);
+        }
         self.callers.unreported.pop_front()
+    }
+
+    /// For a driver that chooses, in place of that. It forgets each sender that `is_wanted` refuses, as if the network
+    /// had lost its packet. Take them all before answering any, or a repeated request is answered twice.
+    pub fn next_caller_if(&mut self, mut is_wanted: impl FnMut(Caller) -> bool) -> Option<Caller> {
+        loop {
+            let (caller, request) = self.callers.arrived.pop_front()?;
+            if is_wanted(caller) && self.callers.keep(caller.ends, request) {
+                return Some(caller);
+            }
+        }
     }
 
     /// Forgets a sender, as if the network had lost its packet.
