@@ -122,6 +122,8 @@ fn a_lost_cells_matches_are_cut_off_once_and_play_on_in_another() {
     let whole = Game::join(&fork).play_out(&api, Some(snapshot));
     assert!(whole.framed().starts_with(kept.framed()));
 
+    // They are kept for this long, in case their cell still runs.
+    std::thread::sleep(std::time::Duration::from_secs(100));
     let folder = lab.store.objects().join("live/2");
     until("the copies are deleted", || (!folder.exists()).then_some(()));
 }
@@ -165,4 +167,10 @@ fn a_cell_that_was_only_cut_off_plays_on_and_its_result_outranks_the_cut_off() {
     assert!(first.is_complete() && first.framed().starts_with(kept.framed()));
     assert!(second.turns().map(|it| it.link()).take(common.len()).eq(common));
     assert_ne!(first.link(), second.link());
+}
+
+/// Leaves a force-close with only what the disks have. Call it once the group has stopped.
+pub fn lose_live_copies(objects: &std::path::Path) {
+    let copies = objects.join("live");
+    assert!(std::fs::remove_dir_all(&copies).is_ok() || !copies.exists());
 }
