@@ -379,7 +379,7 @@ impl Cell {
             Job::Copy(group, _) => Done::Copied { group, ok: true, found: Some(Vec::new()) },
             Job::AnnounceSeals(groups) => Done::SealsAnnounced { groups, ok: true },
             Job::Witness { to_store, .. } => {
-                Done::Witnessed(Some(StoredRecord { mark: 1, bytes: to_store.unwrap_or_default() }))
+                Done::Witnessed(Some(StoredRecord { mark: 1, copies: Vec::from_iter(to_store) }))
             }
         })
     }

@@ -327,8 +327,8 @@ pub struct SnapshotTask {
 pub struct StoredRecord {
     /// The number of the store's mark, which each `accept-archive` changes.
     pub mark: u64,
-    /// It is empty if there is no record.
-    pub bytes: Bytes,
+    /// Every copy of the record, in any order. Some may be out of date.
+    pub copies: Vec<Bytes>,
 }
 
 /// Whether the archive has a match.

@@ -48,6 +48,8 @@ pub struct Store {
     pub(crate) place: String,
     pub(crate) proof: marks::Proof,
     record_access: Mutex<witness::Access>,
+    /// The path of the version of this host's record that it stored last, if it has left no other behind.
+    record_version: Mutex<Option<String>>,
     pub(crate) cell: CellId,
     pub(crate) host: NodeId,
     scratch: PathBuf,
@@ -82,6 +84,7 @@ impl Store {
             place: archive.trim_end_matches('/').into(),
             proof: Default::default(),
             record_access: Mutex::default(),
+            record_version: Mutex::default(),
             cell,
             host,
             scratch,

@@ -84,8 +84,10 @@ pub fn perform(
             disk.age_records.borrow_mut().insert(founding, bytes);
         }
     }
-    let bytes = disk.age_records.borrow().get(&founding).cloned().unwrap_or_default();
-    Done::Witnessed((!world.archive_down).then_some(StoredRecord { mark: world.store_mark, bytes }))
+    let copies = Vec::from_iter(disk.age_records.borrow().get(&founding).cloned());
+    Done::Witnessed(
+        (!world.archive_down).then_some(StoredRecord { mark: world.store_mark, copies }),
+    )
 }
 
 impl Scenario {

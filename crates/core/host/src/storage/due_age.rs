@@ -6,13 +6,18 @@
 
 use crate::cell::ages::Age;
 use crate::cell::incarnation::Incarnation;
-use ironfield_protocol::Time;
+use ironfield_protocol::{Digest, GroupId, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
 
 /// The due age is raised this many times within its lag. Each time rewrites the host's note.
 const STEPS: u32 = 12;
+
+/// In format 3 a host's note has no field for the due age. So that follows the note as a tablet with this name, which
+/// no checkpoint has, and which older builds therefore pass over.
+pub const AS_TABLET: (GroupId, Digest) =
+    (GroupId([0; 6]), Digest(*b"the due age of this host's mark."));
 
 /// The part of a host's note that says what its record must have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,10 +43,10 @@ impl DueAge {
         DueAge { overdue_under: mark, ..self }
     }
 
-    /// What is due in the store that has this mark. `accept-archive` draws a new mark, which excuses the record only if
-    /// that was overdue already. An order that accepts an emptied or restored store says nothing about this disk.
-    pub fn in_store(self, mark: u64) -> DueAge {
-        if self.overdue_under.is_some_and(|it| it != mark) { DueAge::default() } else { self }
+    /// Whether nothing is due in the store that has this mark. `accept-archive` draws a new mark, which excuses the record
+    /// only if that was overdue already. An order that accepts an emptied or restored store says nothing about this disk.
+    pub fn is_excused_under(self, mark: u64) -> bool {
+        self.overdue_under.is_some_and(|it| it != mark)
     }
 }
 

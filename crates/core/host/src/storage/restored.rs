@@ -9,6 +9,7 @@ use crate::raft::log::{Entry, HardState, Log};
 use crate::raft::position::{NUMBER_MAX, Position};
 use crate::recovery::damage::{Damage, Extent};
 use crate::storage::doubt::{Doubt, Loss};
+use crate::storage::due_age;
 use crate::storage::notes::{FoundNotes, Marker, Note};
 use crate::storage::wal::Record;
 use bytes::Bytes;
@@ -191,6 +192,12 @@ impl Restored {
                     rest.extent = Extent::of(&log);
                     log.checkpoint.leave_out_tablets(|_| true);
                     rest.checkpoints.incomplete.insert(log.checkpoint.at, log.image());
+                }
+            }
+            Record::Tablet(group, name, bytes) if (group, name) == due_age::AS_TABLET => {
+                match Format::REHEARSAL.read_tagged(&bytes) {
+                    Ok((_, due_age)) => self.notes.notes.host.due_age = due_age,
+                    Err(why) => self.unreadable = self.unreadable.or(Some(why)),
                 }
             }
             Record::Tablet(group, name, bytes) => {

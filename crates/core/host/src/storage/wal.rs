@@ -20,7 +20,7 @@ use crate::recovery::answer::Tombstone;
 use crate::recovery::caveats::Caveats;
 use crate::recovery::damage::{Damage, Extent};
 use crate::storage::doubt::{Doubt, Loss};
-use crate::storage::due_age::DueAge;
+use crate::storage::due_age::{self, DueAge};
 use crate::storage::logged_tablets::{Logged, LoggedTablets};
 use crate::storage::notes::{Note, Notes, Stamp, Witnessed};
 use bytes::Bytes;
@@ -400,7 +400,7 @@ impl Wal {
     }
 
     pub fn set_due_age(&mut self, due_age: DueAge) {
-        if due_age != self.notes.host.due_age && self.format >= Format(4) {
+        if due_age != self.notes.host.due_age {
             self.notes.host.due_age = due_age;
             self.note_host();
         }
@@ -426,6 +426,14 @@ impl Wal {
 
     fn note_host(&mut self) {
         self.note(Note::Host(Box::new(self.notes.host.clone())));
+        if self.format < Format(4) && self.notes.due_age() != DueAge::default() {
+            let (group, name) = due_age::AS_TABLET;
+            self.put(&Record::Tablet(
+                group,
+                name,
+                self.format.tagged(&self.notes.due_age()).into(),
+            ));
+        }
         // Its own past goes into the summary too, or damage to the note would make the disk seem old.
         let me = self.notes.me;
         for (incarnation, age) in self.notes.host.register.ages.of(me).iter() {
@@ -608,7 +616,7 @@ pub fn contents(batch: &[u8]) -> Vec<Stored> {
             Record::Base(group, image) => (group, Some(image.checkpoint.at), at(&image.entries)),
             Record::Append(group, _, _, entries) => (group, None, at(&entries)),
             Record::Damaged(group, damage) => (group, None, damage.pieces.positions().collect()),
-            Record::Tablet(group, name, _) => {
+            Record::Tablet(group, name, _) if (group, name) != due_age::AS_TABLET => {
                 let (is_checkpoint, index, term) = Default::default();
                 all.push(Stored { group, is_checkpoint, index, term, tablet: Some(name) });
                 continue;

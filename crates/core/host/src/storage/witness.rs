@@ -9,7 +9,7 @@ use crate::cell::ages::{Age, Past};
 use crate::cell::incarnation::Incarnation;
 use crate::cell::register::Register;
 use crate::interface::{Job, StoredRecord};
-use crate::storage::due_age::RecentAges;
+use crate::storage::due_age::{DueAge, RecentAges};
 use crate::storage::notes::Notes;
 use crate::storage::wal::Wal;
 use bytes::Bytes;
@@ -23,6 +23,10 @@ const ASK_EVERY: Duration = Duration::from_secs(2);
 
 /// How many earlier disks a record remembers. One that it has dropped is judged by the latest.
 const EARLIER_MAX: usize = 16;
+
+/// The record's layout has not changed since this format. It is written in no later one, because machines may go back
+/// to images with an older build, which would take a record that it cannot read for a missing one.
+const WRITTEN_IN: Format = Format(3);
 
 /// What a host keeps in the store: an age that it has synced.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,8 +50,8 @@ pub struct DiskProgress {
 
 impl AgeRecord {
     /// The digest keeps a flipped bit from accusing a sound disk.
-    fn encode(self, format: Format) -> Bytes {
-        let body = format.tagged(&self);
+    fn encode(self) -> Bytes {
+        let body = WRITTEN_IN.tagged(&self);
         [&body[..], &Digest::of(&body).0].concat().into()
     }
 
@@ -55,6 +59,17 @@ impl AgeRecord {
         let (body, &digest) = bytes.split_last_chunk()?;
         let (_, record) = Format::REHEARSAL.read_tagged(body).ok()?;
         (Digest::of(body) == Digest(digest)).then_some(record)
+    }
+
+    /// The latest of a host's records, and whether any of the `copies` cannot be read as one of them.
+    fn latest_of(copies: &[Bytes], owner: (FoundingId, NodeId)) -> (Option<AgeRecord>, bool) {
+        let records = copies.iter().filter_map(|it| AgeRecord::decode(it));
+        let own = Vec::from_iter(records.filter(|it| (it.founding, it.host) == owner));
+        let is_any_unreadable = own.len() < copies.len();
+        // A trial of backups may have a higher incarnation than the original disk that ran after it.
+        let order =
+            |it: &AgeRecord| (it.earlier.first().unwrap_or(&it.latest).saved, it.latest.saved);
+        (own.into_iter().max_by_key(order), is_any_unreadable)
     }
 
     /// Whether the store has heard of this age, or of a later one in the same history.
@@ -171,7 +186,7 @@ impl Witness {
         let latest = DiskProgress { owned_up: wal.notes.owned_up(), history, saved: wal.saved_age };
         let earlier = if awaits_repair { self.earlier_than(&latest) } else { Vec::new() };
         let record = AgeRecord { founding, host, earlier, latest };
-        let to_store = self.wait.is_none().then(|| record.encode(wal.format));
+        let to_store = self.wait.is_none().then(|| record.encode());
         Some(Job::Witness { founding, to_store })
     }
 
@@ -193,13 +208,15 @@ impl Witness {
         stored: Option<StoredRecord>,
     ) -> Option<Register> {
         self.next_request = Some(now + ASK_EVERY);
-        let (StoredRecord { mark, bytes }, founding) = (stored?, wal.notes.register().founding?);
-        let due = wal.notes.due_age().in_store(mark);
-        let record =
-            AgeRecord::decode(&bytes).filter(|it| (it.founding, it.host) == (founding, host));
+        let (StoredRecord { mark, copies }, founding) = (stored?, wal.notes.register().founding?);
+        let is_excused = wal.notes.due_age().is_excused_under(mark);
+        let due = if is_excused { DueAge::default() } else { wal.notes.due_age() };
+        let (record, is_any_unreadable) = AgeRecord::latest_of(&copies, (founding, host));
         let was_read = self.wait.is_some();
-        let is_overdue =
-            due.at_start.1 > 0 && !record.as_ref().is_some_and(|it| it.has_reached(due.at_start));
+        // A copy that cannot be read may be the one that would expose this disk, whatever is due.
+        let is_overdue = is_any_unreadable && !is_excused
+            || due.at_start.1 > 0
+                && !record.as_ref().is_some_and(|it| it.has_reached(due.at_start));
         self.wait = (was_read && is_overdue && is_unproven).then_some(RecordWait::Overdue);
         wal.set_due_age(due.with_overdue_under(self.wait.map(|_| mark)));
         self.answered_under = Some(mark);

@@ -109,6 +109,8 @@ pub struct Cell {
     pub archive_questions: usize,
     /// What each host has recorded in the bucket, and how many requests they have made of it.
     pub age_records: BTreeMap<NodeId, Vec<u8>>,
+    /// Writes that have landed late, and that the store lists before and after each host's record.
+    pub late_records: BTreeMap<NodeId, (Vec<u8>, Vec<u8>)>,
     pub witness_requests: usize,
     /// Unless this is set, the records are in every backup, so that only a hold can expose one.
     pub has_a_separate_store: bool,
@@ -744,8 +746,12 @@ impl Cell {
                     Some(new) => self.disks.get_mut(&host).unwrap().age_record = new,
                     None => {}
                 }
-                let bytes = to_store.unwrap_or(record.into());
-                Done::Witnessed(is_reached.then_some(StoredRecord { mark: self.store_mark, bytes }))
+                let (early, late) = self.late_records.get(&host).cloned().unwrap_or_default();
+                let held = [early, record, late].into_iter().filter(|it| !it.is_empty());
+                let copies = to_store.map_or(held.map(Into::into).collect(), |it| vec![it]);
+                Done::Witnessed(
+                    is_reached.then_some(StoredRecord { mark: self.store_mark, copies }),
+                )
             }
             Job::Copy(group, mut step) => {
                 let read = |room, number| {

@@ -4,6 +4,7 @@ use crate::cell::{Cell, Disk};
 use crate::sealing::seal;
 use crate::witness::*;
 use ironfield_core_host::{Call, Input, Order, RecordWait, Refusal};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{MatchId, NodeId, PassGeneration, Seat};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -78,6 +79,42 @@ fn backups_serve_nothing_beside_a_store_that_is_older_or_has_lost_their_records(
         restore(&mut cell, &backups);
         assert_waits(&mut cell, RecordWait::Overdue);
     }
+}
+
+fn playing_in_format_3() -> Cell {
+    let mut cell = with_a_store(3, |it| it.format_max = Format(3));
+    cell.play();
+    cell.run_ms(5000);
+    cell
+}
+
+#[test]
+fn in_format_3_backups_serve_nothing_beside_a_store_that_is_older_or_has_lost_their_records() {
+    for has_lost_them in [true, false] {
+        let mut cell = playing_in_format_3();
+        let older = cell.age_records.clone();
+        cell.run_ms(LONG_MS);
+        let backups = cell.disks.clone();
+        cell.run_ms(5000);
+        cell.age_records = if has_lost_them { BTreeMap::new() } else { older };
+        restore(&mut cell, &backups);
+        assert_waits(&mut cell, RecordWait::Overdue);
+    }
+}
+
+#[test]
+fn in_format_3_a_power_cut_needs_an_order_only_long_into_an_outage() {
+    let mut cell = playing_in_format_3();
+    cell.run_ms(LONG_MS);
+    reboot(&mut cell);
+    assert_plays_within(&mut cell, 4000);
+    cell.far_from_the_bucket = HOSTS.into();
+    assert_plays_within(&mut cell, LONG_MS);
+    reboot(&mut cell);
+    cell.far_from_the_bucket.clear();
+    assert_waits(&mut cell, RecordWait::Overdue);
+    cell.store_mark += 1;
+    assert_plays_within(&mut cell, 9000);
 }
 
 #[test]

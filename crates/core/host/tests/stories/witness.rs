@@ -2,8 +2,9 @@
 
 use crate::cell::{Cell, Disk, create_call};
 use crate::sealing::seal;
-use ironfield_core_host::{Call, Config, Order, Refusal, Reply};
-use ironfield_protocol::{MatchId, NodeId, PassGeneration, Seat};
+use ironfield_core_host::{Call, Config, Order, RecordWait, Refusal, Reply};
+use ironfield_protocol::format::Format;
+use ironfield_protocol::{Digest, MatchId, NodeId, PassGeneration, Seat};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -228,12 +229,55 @@ fn a_record_that_is_missing_stale_damaged_or_anothers_accuses_no_disk() {
         // This is the last byte of the age.
         *bytes.iter_mut().nth_back(size_of::<ironfield_protocol::Digest>()).unwrap() = 127;
     }
-    for records in [damaged, swapped, other.age_records, BTreeMap::new(), stale] {
+    let unreadable = [damaged, swapped, other.age_records].map(|it| (it, true));
+    for (records, needs_order) in
+        unreadable.into_iter().chain([(BTreeMap::new(), false), (stale, false)])
+    {
         cell.age_records = records.clone();
         reboot(&mut cell);
-        assert_plays_within(&mut cell, 3000);
+        if needs_order {
+            cell.run_ms(3000);
+            assert_eq!(cell.overview(HOSTS[0]).record_wait, Some(RecordWait::Overdue));
+            cell.store_mark += 1;
+        }
+        assert_plays_within(&mut cell, if needs_order { 9000 } else { 3000 });
         assert!(HOSTS.iter().all(|host| cell.age_records.get(host) != records.get(host)));
     }
+}
+
+#[test]
+fn a_record_that_cannot_be_read_lets_no_backup_pass_and_is_not_replaced() {
+    let damage = |it: &mut Vec<u8>| it[9] ^= 1;
+    let make_newer = |it: &mut Vec<u8>| {
+        it.truncate(it.len() - size_of::<Digest>());
+        it[0] = Format::NEWEST.0 + 1;
+        it.extend(Digest::of(it).0);
+    };
+    for spoil in [damage, make_newer] {
+        let (mut cell, id, backups) = backed_up();
+        cell.age_records.values_mut().for_each(spoil);
+        let records = cell.age_records.clone();
+        restore(&mut cell, &backups);
+        assert_is_exposed(&mut cell, id);
+        assert_eq!(cell.age_records, records);
+    }
+}
+
+/// Machines may go back to images that have the build of format 3 on them.
+#[test]
+fn a_cell_of_the_newest_format_writes_records_that_a_build_of_format_3_reads() {
+    let (cell, _) = playing();
+    assert_eq!(HOSTS.map(|host| cell.age_records[&host][0]), [3; 3]);
+}
+
+#[test]
+fn a_record_that_lands_late_hides_no_later_one() {
+    let (mut cell, id) = playing();
+    let (backups, records) = (cell.disks.clone(), cell.age_records.clone());
+    cell.run_ms(3000);
+    cell.late_records = records.into_iter().map(|(host, it)| (host, (it.clone(), it))).collect();
+    restore(&mut cell, &backups);
+    assert_is_exposed(&mut cell, id);
 }
 
 #[test]

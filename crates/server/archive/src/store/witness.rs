@@ -1,9 +1,17 @@
-//! The object in which a host tells the bucket how far its disk has come. Only the host's core can read it.
+//! The record in which a host tells the bucket how far its disk has come. Only the host's core can read it.
+//!
+//! A bucket may carry out a write long after its sender has given up on it. So each *version* of the record has a name of
+//! its own, and is deleted once a later one is stored. The core finds the latest by their contents.
+//!
+//! The record is also kept under one plain name, which is the only one that versions 0.3 and 0.4 read and write. A host
+//! may be rolled back to them, or its machine to an image that has them.
 
 use super::Store;
 use crate::bucket::cause_of;
 use crate::{Result, layout};
+use anyhow::Context;
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use ironfield_protocol::FoundingId;
 
 /// How the latest requests for the record have fared.
@@ -38,11 +46,17 @@ impl Access {
 }
 
 impl Store {
-    /// Replaces this host's record, or else reads it. Returns what the bucket then holds, unless that fails.
-    pub async fn witness(&self, founding: FoundingId, to_store: Option<Bytes>) -> Option<Bytes> {
+    /// Replaces this host's record, or else reads it. Returns that record or every copy, unless that fails.
+    pub async fn witness(
+        &self,
+        founding: FoundingId,
+        to_store: Option<Bytes>,
+    ) -> Option<Vec<Bytes>> {
         let held = match to_store {
             _ if !self.is_confirmed() => return None,
-            Some(record) => self.write_age_record(founding, record.clone()).await.map(|()| record),
+            Some(record) => {
+                self.write_age_record(founding, record.clone()).await.map(|()| vec![record])
+            }
             None => self.read_age_record(founding).await,
         };
         let mut access = self.record_access.lock().unwrap();
@@ -66,17 +80,47 @@ impl Store {
         ))
     }
 
-    /// This host's record, or no bytes if there is none. Only the cell's own store can say that.
-    async fn read_age_record(&self, founding: FoundingId) -> Result<Bytes> {
-        match self.read_file(layout::age_record_path(self.cell, founding, self.host)).await? {
-            Some(record) => Ok(record),
-            None => self.ensure_in_place().await.map(|()| Bytes::new()),
+    /// Every copy of this host's record. Only the cell's own store can say that there is none.
+    async fn read_age_record(&self, founding: FoundingId) -> Result<Vec<Bytes>> {
+        let read_versions = async {
+            let read =
+                async |path| self.read_file(path).await?.context("it has just been replaced");
+            try_join_all(self.versions(founding).await?.into_iter().map(read)).await
+        };
+        let plain = self.read_file(layout::age_record_path(self.cell, founding, self.host));
+        let (mut copies, plain) = tokio::try_join!(read_versions, plain)?;
+        copies.extend(plain);
+        if copies.is_empty() {
+            self.ensure_in_place().await?;
         }
+        Ok(copies)
     }
 
     async fn write_age_record(&self, founding: FoundingId, record: Bytes) -> Result<()> {
-        let path = layout::age_record_path(self.cell, founding, self.host).into();
-        self.bucket()?.replace(&path, record).await
+        let plain = layout::age_record_path(self.cell, founding, self.host).into();
+        let version = format!("{}/{}", self.versions_path(founding), crate::random());
+        // If anything below fails, the next write lists what has been left behind.
+        let last = self.record_version.lock().unwrap().take();
+        let (bucket, path) = (self.bucket()?, version[..].into());
+        tokio::try_join!(bucket.replace(&path, record.clone()), bucket.replace(&plain, record))?;
+        let older = match last {
+            Some(last) => vec![last],
+            None => self.versions(founding).await?,
+        };
+        try_join_all(older.into_iter().filter(|it| *it != version).map(|it| self.delete(it)))
+            .await?;
+        *self.record_version.lock().unwrap() = Some(version);
+        Ok(())
+    }
+
+    async fn versions(&self, founding: FoundingId) -> Result<Vec<String>> {
+        let folder = self.versions_path(founding);
+        let numbers = self.numbers_in(folder.clone(), "").await?;
+        Ok(numbers.iter().map(|number| format!("{folder}/{number}")).collect())
+    }
+
+    fn versions_path(&self, founding: FoundingId) -> String {
+        format!("{}.versions", layout::age_record_path(self.cell, founding, self.host))
     }
 }
 

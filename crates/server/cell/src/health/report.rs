@@ -17,6 +17,10 @@ impl Rpc for GetReport {
     type Server = CellMonitor;
     type Response = NodeReport;
 
+    fn is_shown(&self) -> bool {
+        true
+    }
+
     async fn handle(self, node: &CellMonitor) -> Result<NodeReport> {
         // This is read before the core is asked, so that the overview includes all the damage
         // found.

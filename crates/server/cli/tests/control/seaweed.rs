@@ -83,8 +83,9 @@ impl Seaweed {
         let requests = std::mem::take(&mut *self.requests.lock().unwrap());
         let mut regular = 0..3 * (2 + began.elapsed().as_secs() / 5);
         let is_regular = |line: &str| line.starts_with("GET /bucket/cells/0/mark ");
-        let mut ages = 0..3 * (1 + began.elapsed().as_secs() / 2);
-        let is_an_age = |line: &str| line.starts_with("PUT /bucket/witness/");
+        // An age takes two writes and a delete, and a host's first also a listing.
+        let mut ages = 0..3 * (1 + 3 * (1 + began.elapsed().as_secs() / 2));
+        let is_an_age = |line: &str| line.contains("witness/") || line.contains("witness%2F");
         let others = requests.into_iter().filter(|it| !(is_an_age(it) && ages.next().is_some()));
         others.filter(|it| !(is_regular(it) && regular.next().is_some())).collect()
     }

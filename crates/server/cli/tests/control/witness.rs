@@ -305,3 +305,19 @@ fn without_a_bucket_a_fork_whose_loading_backups_have_undone_is_cut_off_and_stay
     assert_eq!(failure, Notice::Failed(Failure::CutOff { turns: 0 }));
     fork().assert_refused(409, Conflict, "cut off");
 }
+
+#[test]
+fn in_format_3_every_host_knows_of_overdue_records_and_accept_archive_excuses_them() {
+    let mut lab = Lab::new(false).with_cell("--format-max 3 --record-due-within-s 1");
+    let id = lab.api(1).create_running("held back");
+    // Three seconds of turns give every disk a due age.
+    let turns = lab.api(1).status_once(id, |status| status.room.turns > 150).room.turns;
+    cut_power(&mut lab);
+    std::fs::remove_dir_all(lab.store.objects().join("witness")).unwrap();
+    (1..=3).for_each(|host| lab.start(host));
+    (1..=3).for_each(|host| {
+        lab.await_problem(1, &format!("Host {host} has rebooted, and its record"))
+    });
+    lab.run_ok(1, "admin accept-archive");
+    lab.api(1).status_once(id, |status| status.leader.is_some() && status.room.turns >= turns);
+}

@@ -86,7 +86,7 @@ impl Matches {
                 // A mark that is drawn during the request may be that of another store.
                 let mark = store.mark_number();
                 let held = store.witness(job.founding, job.to_store.take()).await;
-                job.held = mark.zip(held).map(|(mark, bytes)| StoredRecord { mark, bytes });
+                job.held = mark.zip(held).map(|(mark, copies)| StoredRecord { mark, copies });
             }
             ArchiveJob::AnnounceSeals(mut job) => {
                 match archive.announce_seals(self.info.cell, job.groups.clone()).await {
