@@ -156,7 +156,7 @@ impl Host {
                 self.cx.announce_age();
             }
             Input::DiskFailing(failing) => self.cx.wal.failing = failing,
-            Input::StoreMark(mark) => self.cx.witness.mark = Some(mark),
+            Input::StoreMark(mark) => self.on_store_mark(mark),
             Input::ApiUnreachable(unreachable) => self.cx.is_api_unreachable = unreachable,
             Input::SegmentsFailing(failing) => {
                 let since = self.cx.segments_failing_since.unwrap_or(self.cx.now);

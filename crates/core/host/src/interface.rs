@@ -158,8 +158,8 @@ pub enum Input<'a> {
     DiskFailing(bool),
     /// Whether the other hosts cannot reach this one's API, through which a leader takes its calls.
     ApiUnreachable(bool),
-    /// The host has found the cell's store under this mark, as in [`StoredRecord`].
-    StoreMark(u64),
+    /// The host has found the cell's store under this mark, as in [`StoredRecord`], or else doubts that the store is whole.
+    StoreMark(Option<u64>),
     /// Segments have begun or stopped failing to be written, or their reads or writes hang. If that lasts,
     /// the host is replaced.
     SegmentsFailing(bool),

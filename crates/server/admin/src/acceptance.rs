@@ -3,10 +3,10 @@
 use crate::admin::Admin;
 use ironfield_core_host::RecordWait;
 use ironfield_protocol::NodeInfo;
-use ironfield_server_archive::Name;
+use ironfield_server_archive::{Name, cause_of};
 use ironfield_server_cell::health::gather;
 use ironfield_server_matches::archive::error::failed;
-use ironfield_server_rpc::error::nothing_changed;
+use ironfield_server_rpc::error::{in_doubt, nothing_changed};
 use ironfield_server_rpc::{Result, Rpc};
 use serde::{Deserialize, Serialize};
 
@@ -58,19 +58,20 @@ impl Admin {
         let gaps = match loss {
             Loss::Gaps(gaps) => AcceptGaps(gaps),
             Loss::Move(as_of) => {
-                crate::retirement::void_closing(self).await?;
                 let ids = Vec::from_iter(hosts.iter().map(|host| host.id));
-                self.host()?
-                    .archive
-                    .accept_move(&*self.matches, &ids, as_of)
+                let (archive, cell) = (&self.host()?.archive, &*self.matches);
+                let order = archive.check_move(cell, &ids, as_of).await.map_err(nothing_changed)?;
+                crate::retirement::void_closing(self).await?;
+                archive
+                    .accept_move(cell, &ids, order)
                     .await
-                    .map_err(nothing_changed)?;
+                    .map_err(|it| in_doubt(cause_of(&it)))?;
                 tracing::warn!("an operator has accepted that the archive has moved");
                 return Ok(());
             }
         };
         let answers: Result<Vec<_>> = self.call_each(&hosts, &gaps).await.into_iter().collect();
-        match answers?.contains(&true) {
+        match answers.map_err(in_doubt)?.contains(&true) {
             true => Ok(()),
             false => Err(nothing_changed(
                 "the archive has not moved, and nothing is known to be missing",

@@ -16,11 +16,11 @@ mod verdict;
 
 pub use messages::{Inquiry, News, Whereabouts};
 
-use crate::store::Standing;
+use crate::store::{Mark, Standing, WRITES_LOOKED_FOR};
 use crate::{Archive, Cell, Lookup, Result, Store, blocking, files};
 use failures::Failures;
 use futures_util::future::join_all;
-use ironfield_protocol::NodeId;
+use ironfield_protocol::{CellId, NodeId};
 use messages::Record;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -76,6 +76,8 @@ struct Saved {
     /// Format 3 cannot read the file without this.
     #[serde(skip_deserializing)]
     comparers: messages::Comparers,
+    #[serde(skip_deserializing)]
+    roster: messages::Roster,
 }
 
 /// The [check-in](crate::store::CheckIn) that the store acknowledged last.
@@ -83,11 +85,14 @@ struct Saved {
 struct Tally {
     disk: u64,
     serial: u64,
+    /// Whether the store has also taken [the object that ends a copy](Store::end_path).
+    #[serde(default)]
+    has_end: bool,
 }
 
 impl Default for Tally {
     fn default() -> Tally {
-        Tally { disk: crate::random(), serial: 0 }
+        Tally { disk: crate::random(), serial: 0, has_end: false }
     }
 }
 
@@ -104,6 +109,10 @@ struct State {
     /// Whether this process has looked in the store for an earlier founding of its cell.
     has_checked_founding: bool,
     is_removed: bool,
+    /// The retired cells whose objects this run's latest check-in stands for.
+    inherited: Vec<CellId>,
+    /// Whether this run has found the store without a mark, and has not used it since.
+    was_emptied: bool,
     /// When this run began, until other hosts have had their say on the record that it began with.
     unconfirmed_since: Option<Instant>,
 }
@@ -112,6 +121,8 @@ impl Identity {
     /// Reads the data directory, and so may block.
     pub fn new(store: &Store, home: Home, retention: Option<Duration>) -> Identity {
         store.proof.expected().standing = Standing::Doubted;
+        let may_look_for_writes = retention.is_none_or(|it| it > 3 * WRITES_LOOKED_FOR);
+        store.proof.expected().writes = may_look_for_writes.then(Vec::new);
         // A record that is damaged is learnt again from the other hosts.
         let saved = files::load::<Saved>(&home.data.join(RECORD_FILE));
         let has_endpoint =
@@ -193,6 +204,7 @@ impl Archive {
         let sees_token = self.store.has_token(inquiry.token).await;
         let anchor = self.store.proof.expected().anchor;
         let mut own = Whereabouts { sees_token, anchor, ..self.identity.state().own.clone() };
+        own.roster = messages::Roster::after(self.identity.moves());
         // An operator's order may come before this host's next round.
         if inquiry.afresh && self.store.is_confirmed() {
             own.awaits_order = self.store.is_in_place().await.is_ok_and(|it| !it);
@@ -206,7 +218,8 @@ impl Archive {
 
     async fn read_mark(&self) {
         let moves = self.identity.moves();
-        let mark = match self.attempt(self.store.read_mark()).await {
+        let expected = self.identity.state().own.record.clone().map(|it| it.mark);
+        let mark = match self.attempt(self.store.read_mark(expected.as_deref())).await {
             Some(mark) => mark.map_or(Lookup::Absent, Lookup::Found),
             None => Lookup::Unreadable,
         };
@@ -214,7 +227,8 @@ impl Archive {
         if moves != self.identity.moves() {
             return;
         }
-        let own = &mut self.identity.state().own;
+        let State { own, was_emptied, .. } = &mut *self.identity.state();
+        *was_emptied |= mark == Lookup::Absent && expected.is_some();
         if matches!(mark, Lookup::Found(_)) && own.mark == Lookup::Absent {
             own.episode = crate::random();
         }
@@ -295,7 +309,7 @@ impl Archive {
         };
         let is_readable = self.identity.state().own.mark != Lookup::Unreadable;
         let is_unwritable =
-            is_readable && self.attempt(self.store.ensure_writable()).await.is_none();
+            is_readable && self.attempt_all(self.store.ensure_writable()).await.is_none();
         match (&verdict, &record) {
             (Verdict::Right, Some(record)) => {
                 self.follow_move(record.moves);
@@ -306,19 +320,25 @@ impl Archive {
                     same.filter(|it| is_new || it.awaits_order).filter_map(|it| it.anchor);
                 let anchors = Vec::from_iter(anchors);
                 verdict = self
-                    .attempt(self.review_store(cell, anchors))
+                    .attempt_all(self.review_store(cell, record, anchors))
                     .await
                     .unwrap_or(Verdict::Unknown);
             }
             // Another host may be quicker. The next round shows how it went.
             (Verdict::Unmarked, _) => {
-                _ = self.attempt(self.store.create_mark(self.new_mark())).await
+                _ = self
+                    .attempt(self.store.create_mark(Mark::first(&self.identity.home.cluster)))
+                    .await
             }
             _ => {}
         }
         let is_cut_off = verdict == Verdict::Unknown
             && !is_readable
             && self.is_in_reach_of_others(cell, &others).await;
+        // A store that was put right between a failed check and this review must not stay in doubt.
+        if verdict == Verdict::Right && self.store.is_confirmed() && self.store.has_failed_check() {
+            self.attempt(self.store.is_in_place()).await;
+        }
         let mut state = self.identity.state();
         if state.own.record == record {
             self.heed(&mut state, verdict, is_cut_off);
@@ -365,6 +385,7 @@ impl Archive {
                 (state.own.right_at, state.problem) = (Some(record.moves), None);
                 if !was_confirmed {
                     state.own.episode = crate::random();
+                    (state.was_emptied, self.store.proof.expected().has_failed_check) = (false, false);
                 }
                 return;
             }
@@ -408,10 +429,6 @@ impl Archive {
         (self.store.proof.expected().standing, state.problem) = (Standing::Doubted, Some(problem));
     }
 
-    fn new_mark(&self) -> String {
-        format!("{} {:016x}\n", self.identity.home.cluster, crate::random())
-    }
-
     pub(crate) async fn save_record(&self) -> Result<()> {
         let _alone = self.identity.saving.lock().await;
         let saved = {
@@ -421,7 +438,8 @@ impl Archive {
                 (None, Some(old)) => (old.right_at, old.endpoint.clone()),
                 (right_at, _) => (right_at, Some(self.store.endpoint().into())),
             };
-            let saved = |record| Saved {
+            let saved = |record: Record| Saved {
+                roster: messages::Roster::after(record.moves),
                 record,
                 right_at,
                 endpoint,

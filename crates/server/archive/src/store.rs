@@ -6,6 +6,7 @@ mod horizon;
 mod ids;
 mod index;
 mod live;
+mod mark;
 mod marks;
 mod shared_check;
 mod tokens;
@@ -14,7 +15,8 @@ mod writes;
 
 pub(crate) use check_ins::{CheckIn, Run};
 pub(crate) use horizon::Horizon;
-pub(crate) use marks::{Anchor, Standing};
+pub(crate) use mark::Mark;
+pub(crate) use marks::{Anchor, Standing, WRITES_LOOKED_FOR};
 
 use crate::bucket::{Bucket, Clients, Objects, Uploads, unless_missing};
 use crate::layout::{self, Partition};

@@ -94,8 +94,8 @@ impl Handle {
         self.ask(&self.downloads, (), message).await.unwrap_or(Err(Refusal::Unavailable))
     }
 
-    /// Tells the host its store's mark, so that it stores its record again after `accept-archive` even if it is idle.
-    pub fn note_store_mark(&self, mark: u64) {
+    /// Tells the host its store's mark, or that the store is doubted.
+    pub fn note_store_mark(&self, mark: Option<u64>) {
         self.mailbox.post(Message::StoreMark(mark));
     }
 

@@ -20,7 +20,7 @@ pub enum Message {
     /// A thread has met data that this build cannot read, so the host must stop.
     Unreadable(Unreadable),
     Done(Done),
-    StoreMark(u64),
+    StoreMark(Option<u64>),
     Call(Call, Caller),
     Download(Box<Download>),
     Stop,

@@ -30,12 +30,28 @@ fn differ(one: &[Entry], other: &[Entry]) -> bool {
     one.iter().zip(other).any(|(ours, theirs)| ours != theirs)
 }
 
+impl Process {
+    /// Whether a hold is called for that its log lacks.
+    pub(crate) fn owes_a_hold(&self) -> bool {
+        let hold_from = self.disk.caveats.hold_from;
+        let is_hold = |it: &Entry| matches!(it.body, Body::Hold { .. }) && it.term >= hold_from;
+        hold_from > 0 && !self.disk.log.entries.iter().any(is_hold)
+    }
+
+    /// Whether it has committed entries of a leader that stalled, and no hold yet. It then serves nothing.
+    fn awaits_a_hold(&self) -> bool {
+        let (log, hold_from) = (&self.disk.log, self.disk.caveats.hold_from);
+        let mut later =
+            log.entries[..log.commit].iter().filter(|it| it.term >= hold_from).peekable();
+        hold_from > 0 && later.peek().is_some() && later.all(|it| it.body == Body::Empty)
+    }
+}
+
 impl Spec {
     /// The entry with which a leader opens its term, if that is not a turn.
     pub(crate) fn opening_entry(&self, me: &Process) -> Option<Body> {
-        let (log, hold_from) = (&me.disk.log, me.disk.caveats.hold_from);
-        let is_hold = |it: &Entry| matches!(it.body, Body::Hold { .. }) && it.term >= hold_from;
-        if hold_from > 0 && !log.entries.iter().any(is_hold) {
+        let log = &me.disk.log;
+        if me.owes_a_hold() {
             return Some(Body::Hold { known: log.commit as u8 });
         }
         (!self.may_close_a_turn(log)).then_some(Body::Empty)
@@ -62,7 +78,8 @@ impl Spec {
     pub(crate) fn deliver(&self, state: &State, id: Id, seat: u8) -> Option<State> {
         let me = state.get(id)?;
         let served = self.served(&me.disk.log);
-        require(me.is_active() && served.len() > state.seats[usize::from(seat)].len())?;
+        require(me.is_active() && !me.awaits_a_hold())?;
+        require(served.len() > state.seats[usize::from(seat)].len())?;
         let mut next = state.clone();
         next.seats[usize::from(seat)] = served;
         Some(next)
@@ -102,7 +119,7 @@ impl Spec {
     pub(crate) fn has_two_histories(&self, state: &State) -> bool {
         let told = || state.seats.iter().chain(&state.archived);
         let is_untold = |history: &Vec<Entry>| told().any(|it| differ(it, history));
-        let replicas = state.processes.iter().filter(|it| it.is_active());
+        let replicas = state.processes.iter().filter(|it| it.is_active() && !it.awaits_a_hold());
         told().any(|it| !it.is_empty())
             && (told().any(is_untold)
                 || replicas.into_iter().any(|it| is_untold(&self.served(&it.disk.log))))

@@ -57,6 +57,8 @@ pub enum Rule {
     VoteCarriesTheHold,
     HoldCommitsNoTurnByItself,
     CopiedEntryIsNotTakenForCommitted,
+    NothingIsCommittedBeforeTheHold,
+    TermWithNoRecordedCommitProvesNothing,
     SeatThatIsAheadCutsOff,
     SeatNamesItsLink,
     HoldAwaitsTheOtherSeats,
@@ -69,6 +71,8 @@ pub enum Step {
     Campaign(Id),
     AskVote(Id, Id),
     Win(Id),
+    /// Wins while a hold is due, and never logs that, as when it cannot apply its log or soon dies.
+    WinAndStall(Id),
     Propose(Id, Proposal),
     Append(Id, Id),
     Commit(Id),
@@ -201,7 +205,8 @@ impl Spec {
         match step {
             Step::Campaign(id) => self.campaign(state, id),
             Step::AskVote(id, voter) => self.ask_vote(state, id, voter),
-            Step::Win(id) => self.win(state, id),
+            Step::Win(id) => self.win(state, id, false),
+            Step::WinAndStall(id) => self.win(state, id, true),
             Step::Propose(id, proposal) => self.propose(state, id, proposal),
             Step::Append(id, follower) => self.append(state, id, follower),
             Step::Commit(id) => self.commit(state, id),

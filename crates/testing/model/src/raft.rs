@@ -74,13 +74,14 @@ impl Spec {
         Some(next)
     }
 
-    pub(crate) fn win(&self, state: &State, id: Id) -> Option<State> {
+    pub(crate) fn win(&self, state: &State, id: Id, stalls: bool) -> Option<State> {
         let me = state.get(id)?;
         let Role::Candidate { votes } = me.role else { return None };
-        require(is_majority(me, |host| votes[host]))?;
+        require(is_majority(me, |host| votes[host]) && (!stalls || me.owes_a_hold()))?;
 
         let mut next = state.clone();
-        let body = self.opening_entry(me).unwrap_or(turn(id, me));
+        let body =
+            if stalls { Body::Empty } else { self.opening_entry(me).unwrap_or(turn(id, me)) };
         let me = next.edit(id);
         (me.role, me.confirms) = (Role::Leader { matched: [0; HOSTS] }, [None; SEATS]);
         me.disk.log.entries.push(Entry { term: me.disk.term, body });
@@ -95,6 +96,7 @@ impl Spec {
         let (log, term, members) = (&me.disk.log, me.disk.term, me.disk.log.members());
         let is_plain =
             |entry: &Entry| entry.term == term && matches!(entry.body, Body::Turn { .. });
+        require(!me.owes_a_hold())?;
         require(proposal == Proposal::Turn || log.entries[log.commit..].iter().all(is_plain))?;
 
         let mut next = state.clone();
@@ -168,6 +170,7 @@ impl Spec {
             let holds = |host| host == me.slot() || usize::from(matched[host]) >= index;
             log.entries[index - 1].term == term && is_majority(me, holds)
         })?;
+        require(!me.owes_a_hold() || !self.keeps(Rule::NothingIsCommittedBeforeTheHold))?;
 
         let mut next = state.clone();
         if self.scenario.returning.is_none() {

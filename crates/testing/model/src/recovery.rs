@@ -166,6 +166,15 @@ impl Spec {
                 .flat_map(|it| &mut it.holding)
                 .for_each(|it| it.term = it.last.term);
         }
+        if !self.keeps(Rule::TermWithNoRecordedCommitProvesNothing) {
+            let mut answers = answers.clone();
+            let holdings = answers.values_mut().flat_map(|it| &mut it.holding);
+            holdings.for_each(|it| it.committed = Position { index: 0, ..it.last });
+            let on_a_majority = Survey { me: survey.me, answers }.committed_before_a_hold();
+            if on_a_majority.is_some_and(|it| it.index > 0) {
+                return on_a_majority.max(survey.committed_before_a_hold());
+            }
+        }
         Survey { me: survey.me, answers }.committed_before_a_hold()
     }
 

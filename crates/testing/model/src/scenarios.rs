@@ -249,7 +249,13 @@ fn of_holds() -> Vec<Scenario> {
     let at_the_end = &[Deliver(0, 0)][..];
     let four_voters = &[invite(0, 2, 3), decide(0, Promote(3), &[1, 2, 3])].concat()[..];
     let single_faults = |id| [Reboot, Swap(Empty, High), Swap(Old, High)].map(|it| Fault(id, it));
+    // Host 0 has the turn that was replaced, and wins the first election after the restore.
+    let recovered = [survey(1, &[2, 0]), survey(2, &[1, 0]), vec![Campaign(0), AskVote(0, 1)]];
+    let stalled = &[unsaved, ahead, restored, &recovered.concat(), &[WinAndStall(0)]].concat()[..];
     vec![
+        seated("first-leader-stalls", &[stalled], &[0, 1]).elections(1),
+        seated("power-cut-before-the-hold", &[stalled, &[Append(0, 1), PowerCut]], &[0, 1])
+            .elections(1),
         seated("two-backups", &[at_the_end, ahead, restored], &[0, 1]).turns(1).elections(1),
         seated("three-backups", &[at_the_end, ahead, restored, &[swapped(0, Old)]], &[0, 1])
             .turns(1)

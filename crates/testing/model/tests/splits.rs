@@ -45,6 +45,8 @@ fn scenario_that_needs(rule: Rule) -> Option<&'static str> {
         HoldCommitsNoTurnByItself | CopiedEntryIsNotTakenForCommitted => {
             "backups-beside-an-unsaved-turn"
         }
+        NothingIsCommittedBeforeTheHold => "first-leader-stalls",
+        TermWithNoRecordedCommitProvesNothing => "power-cut-before-the-hold",
         SeatNamesItsLink => "backups-within-an-unsaved-turn",
         OnlyASeatAtTheEndConfirms => "backups-and-a-straggler",
         DroppedReplicaLeavesATombstone | TombstoneOutdatesALog => "moved-and-forgotten",

@@ -41,6 +41,15 @@ impl Host {
         }
     }
 
+    /// A store with a new mark may lack the matches that it took under the old one.
+    pub(super) fn on_store_mark(&mut self, mark: Option<u64>) {
+        let (witness, now) = (&mut self.cx.witness, self.cx.now);
+        witness.is_store_doubted = mark.is_none();
+        if mark.is_some_and(|new| witness.mark.replace(new).is_some_and(|old| old != new)) {
+            self.replicas.leaders().for_each(|leader| leader.archive_again(now));
+        }
+    }
+
     fn reliance(&self) -> Reliance {
         let mut reliance = Reliance { awaits_repair: false, is_unproven: false };
         for (id, replica) in self.replicas.iter() {

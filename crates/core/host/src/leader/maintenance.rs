@@ -54,6 +54,15 @@ impl super::Leader {
         led.is_some_and(|it| matches!(it.retirement, Retirement::Archived { .. }))
     }
 
+    /// Has every match that lingers offered to the archive again before it is released.
+    pub fn archive_again(&mut self, now: Time) {
+        for led in self.rooms.iter_mut().flatten() {
+            if let Retirement::Archived { ended_at } = led.retirement {
+                led.retirement = Retirement::Ended { at: ended_at, try_archive_at: now };
+            }
+        }
+    }
+
     pub fn is_disbanding(&self) -> bool {
         self.maintenance.disbanding
     }
@@ -170,7 +179,7 @@ impl Leading<'_> {
     }
 
     /// Moves a room one step towards being released. An ended match is never released before the
-    /// archive has it, and the evidence of its divergences.
+    /// archive has it, and the evidence of its divergences, nor while the store may have lost them.
     fn retire(&mut self, slot: Slot, hosted: &Hosted) -> Option<Retirement> {
         let now = self.cx.now;
         let led = self.leader.led(slot)?;
@@ -187,7 +196,9 @@ impl Leading<'_> {
         let (retirement, watched_at) = (led.retirement, led.watched_at);
         let holds_evidence = || led.sequencer.as_ref().is_some_and(|it| it.holds_evidence());
         let next = match retirement {
-            Retirement::Archived { .. } if holds_evidence() => retirement,
+            Retirement::Archived { .. } if holds_evidence() || self.cx.witness.is_store_doubted => {
+                retirement
+            }
             Retirement::Live if hosted.is_over() => {
                 // This saves that its end is committed. Otherwise a hold would doubt that, and release the match.
                 self.consensus.propose(&Command::Barrier, self.cx);

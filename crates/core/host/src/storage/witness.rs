@@ -132,6 +132,8 @@ pub struct Witness {
     /// The store's mark at its last answer, and at present. A store with a new mark may have lost the record.
     answered_under: Option<u64>,
     pub mark: Option<u64>,
+    /// Whether the store is not known to be the cell's, with all that was put in it.
+    pub is_store_doubted: bool,
     /// Whether a replica awaited repair at the recorded age, so that it does not count against every disk.
     is_provisional: bool,
     /// Whether to store the record even if it has not changed, to show that this host can use the bucket.

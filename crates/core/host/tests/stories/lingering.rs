@@ -161,3 +161,33 @@ fn matches_that_end_together_are_archived_as_fast_as_the_store_takes_them() {
     cell.run_ms(1100);
     assert_eq!(cell.archived.len(), 100);
 }
+
+/// A match that the store has taken, and whose leader has doubted that store for a long time since.
+fn lingering_beside_a_doubted_store() -> (Cell, MatchId, NodeId) {
+    let mut cell = Cell::configured(3, |config| config.linger = crate::ms(5000));
+    let (id, [leader, ..]) = cell.play();
+    cell.give(leader, Input::StoreMark(Some(1)));
+    cell.call(leader, Call::End(id)).unwrap();
+    cell.run_ms(2000);
+    assert!(std::mem::take(&mut cell.archived).contains(&id));
+    cell.give(leader, Input::StoreMark(None));
+    cell.run_ms(30_000);
+    assert_eq!(cell.stats(leader).rooms_led, 1, "its last copies are gone");
+    (cell, id, leader)
+}
+
+#[test]
+fn a_match_stays_while_its_store_is_doubted_and_goes_once_that_is_put_right() {
+    let (mut cell, id, leader) = lingering_beside_a_doubted_store();
+    cell.give(leader, Input::StoreMark(Some(1)));
+    cell.run_ms(2000);
+    assert_eq!((cell.stats(leader).rooms_led, cell.archived.contains(&id)), (0, false));
+}
+
+#[test]
+fn a_match_that_lingers_is_archived_again_in_a_store_with_a_new_mark() {
+    let (mut cell, id, leader) = lingering_beside_a_doubted_store();
+    cell.give(leader, Input::StoreMark(Some(2)));
+    cell.run_ms(2000);
+    assert_eq!((cell.stats(leader).rooms_led, cell.archived.contains(&id)), (0, true));
+}

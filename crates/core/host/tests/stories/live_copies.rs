@@ -132,7 +132,7 @@ fn a_store_that_has_been_replaced_gets_the_whole_copy_again() {
     cell.run_ms(10_000);
     cell.pieces.clear();
     cell.store_mark = 7;
-    cell.give(leader, Input::StoreMark(7));
+    cell.give(leader, Input::StoreMark(Some(7)));
     cell.run_ms(5000);
     assert!(most_lost_s(&mut cell, id, 5) <= 3);
 }

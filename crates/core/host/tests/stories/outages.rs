@@ -204,7 +204,7 @@ fn idle_hosts_record_their_disks_again_in_a_store_that_has_a_new_mark() {
     let before = cell.witness_requests;
     cell.age_records.clear();
     cell.store_mark += 1;
-    HOSTS.into_iter().for_each(|host| cell.give(host, Input::StoreMark(cell.store_mark)));
+    HOSTS.into_iter().for_each(|host| cell.give(host, Input::StoreMark(Some(cell.store_mark))));
     cell.run_ms(10_000);
     assert_eq!((cell.age_records.len(), cell.witness_requests - before), (3, 3));
     reboot(&mut cell);

@@ -2,6 +2,7 @@
 
 use super::verdict::{Verdict, judge};
 use super::{Inquiry, Record, Whereabouts};
+use crate::store::Mark;
 use crate::{Archive, Cell, Lookup, Result};
 use anyhow::{bail, ensure};
 use futures_util::future::join_all;
@@ -10,6 +11,9 @@ use std::time::Duration;
 
 const FOLLOWED_WITHIN: Duration = Duration::from_secs(5);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+
+/// An order that has passed its checks, and has changed nothing so far.
+pub struct Acceptance(Record);
 
 impl Archive {
     /// A digest of what `hosts` find in their stores, and whether any of them waits for an operator to accept that.
@@ -24,24 +28,51 @@ impl Archive {
         Ok((digest(&all), all.iter().any(awaits_order)))
     }
 
-    /// Takes the store that every one of `hosts` is set to use for the cell's, and gives it a new mark. No backup or
-    /// copy of it has that. `as_of` is what [`pending_move`](Self::pending_move) said when the order was given.
-    pub async fn accept_move(&self, cell: &impl Cell, hosts: &[NodeId], as_of: u64) -> Result<()> {
+    /// Checks that all of `hosts` are set to use one store. `as_of` is what [`pending_move`](Self::pending_move) said
+    /// when the order was given.
+    pub async fn check_move(
+        &self,
+        cell: &impl Cell,
+        hosts: &[NodeId],
+        as_of: u64,
+    ) -> Result<Acceptance> {
         let (token, place) = (Some(self.store.post_token().await?), self.store.place.clone());
         let all = self.survey(cell, hosts, token).await;
         self.store.withdraw_token(token).await;
         let all = all?;
         ensure!(digest(&all) == as_of, "the archive has changed since the command was given");
         ensure!(all.iter().all(|it| it.sees_token), "the hosts find different archives at {place}");
-        let moves = all.iter().filter_map(|host| Some(host.record.as_ref()?.moves + 1)).max();
-        let moves = moves.unwrap_or(1);
-        let record = Record { moves, place, mark: self.new_mark() };
+        let records = all.iter().filter_map(|host| host.record.as_ref());
+        let last = records.map(|it| (it.moves, it.mark.clone())).max();
+        let (moves, origin) = last.unwrap_or((0, as_of.to_string()));
+        let mark = Mark::derived(&self.identity.home.cluster, &(origin + &place), moves + 1);
+        Ok(Acceptance(Record { moves: moves + 1, place, mark }))
+    }
+
+    /// Takes that store for the cell's, and gives it a new mark. No backup or copy of it has that. If this fails, it may
+    /// have taken effect all the same.
+    pub async fn accept_move(
+        &self,
+        cell: &impl Cell,
+        hosts: &[NodeId],
+        Acceptance(record): Acceptance,
+    ) -> Result<()> {
+        let moves = record.moves;
+        self.store.put_receipt(&record.mark).await?;
         self.store.replace_mark(record.mark.clone()).await?;
+        // The same order at another host may have been quicker.
+        self.take_in(Some(record.clone()));
         {
             let mut state = self.identity.state();
-            self.doubt_store(&mut state, Some(record.clone()));
-            (state.own.right_at, state.own.mark) = (Some(moves), Lookup::Found(record.mark));
+            if state.own.record.is_none() {
+                self.doubt_store(&mut state, Some(record.clone()));
+            }
+            if state.own.record.as_ref() == Some(&record) {
+                state.own.right_at = Some(moves);
+                state.own.mark = Lookup::Found(record.mark.clone());
+            }
         }
+        self.store.proof.review.notify_one();
         self.save_record().await?;
         // The others are told at once, so that the order outlasts this host's disk. Its answer waits a little for
         // them to follow, since it says how healthy the cell is.
@@ -54,6 +85,13 @@ impl Archive {
             }
         };
         tokio::time::timeout(FOLLOWED_WITHIN, followed).await.ok();
+        let mut all = self.inquire(cell, None).await;
+        all.insert(cell.me(), self.identity.state().own.clone());
+        for host in hosts {
+            let theirs = all.get(host).and_then(|it| it.record.as_ref());
+            let has_followed = theirs.is_some_and(|it| *it == record || it.moves > moves);
+            ensure!(has_followed, "host {host} is not known to have followed");
+        }
         Ok(())
     }
 

@@ -27,10 +27,22 @@ impl Failures {
 impl Archive {
     /// Makes one of the requests by which the store is judged, and keeps its error.
     pub(super) async fn attempt<T>(&self, request: impl Future<Output = Result<T>>) -> Option<T> {
-        let error = match tokio::time::timeout(MARK_TIMEOUT, request).await {
-            Ok(Ok(value)) => return Some(value),
-            Ok(Err(error)) => cause_of(&error),
-            Err(_) => cause_of(&anyhow!("no answer came in {MARK_TIMEOUT:?}")),
+        let timed = async {
+            let answer = tokio::time::timeout(MARK_TIMEOUT, request).await;
+            answer.unwrap_or_else(|_| Err(anyhow!("no answer came in {MARK_TIMEOUT:?}")))
+        };
+        self.attempt_all(timed).await
+    }
+
+    /// The same for several requests in a row. Each has the client's own time limit, and together they have none, or
+    /// they would never finish beside a slow store.
+    pub(super) async fn attempt_all<T>(
+        &self,
+        requests: impl Future<Output = Result<T>>,
+    ) -> Option<T> {
+        let error = match requests.await {
+            Ok(value) => return Some(value),
+            Err(error) => cause_of(&error),
         };
         let failures = &mut self.identity.state().failures;
         if failures.logged_at.is_none_or(|at| at.elapsed() >= LOG_EVERY) {

@@ -1,7 +1,7 @@
 //! What hosts tell each other about their stores.
 //!
 //! Format 3 gave these messages many fields for archives in folders. Its hosts expect them, so they are still sent,
-//! with their default values. Nothing here reads them.
+//! with values that give it no work. Nothing here reads them.
 
 use crate::Lookup;
 use crate::store::Anchor;
@@ -92,7 +92,7 @@ impl News {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Retentions(BTreeMap<NodeId, Option<Duration>>);
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Roster {
     moves: u64,
     folders: BTreeMap<NodeId, (u64, Folders)>,
@@ -105,14 +105,21 @@ pub(super) struct Roster {
     covers: Covers,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+impl Roster {
+    /// After a move, a host of format 3 fails `health` until some host says that it has read the archive back.
+    pub(super) fn after(moves: u64) -> Roster {
+        Roster { moves, is_read_back: true, ..Roster::default() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Folders {
     None,
     Only(u64),
     Used,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Stage {
     moves: u64,
     losses: u64,

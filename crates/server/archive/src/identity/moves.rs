@@ -60,9 +60,11 @@ impl Archive {
     pub(super) fn doubt_store(&self, state: &mut State, record: Option<Record>) {
         (state.own.record, state.problem) = (record, Some(super::IS_CHECKING.into()));
         // An operator has accepted whatever the store lacks.
-        (state.tally.serial, state.own.awaits_order) = (0, false);
+        (state.tally.serial, state.tally.has_end) = (0, false);
+        (state.own.awaits_order, state.was_emptied) = (false, false);
         let mut expected = self.store.proof.expected();
         (expected.standing, expected.anchor) = (Standing::Doubted, None);
+        expected.writes.iter_mut().for_each(Vec::clear);
         self.store.proof.review.notify_one();
     }
 

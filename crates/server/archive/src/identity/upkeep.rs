@@ -1,9 +1,20 @@
 //! What a host looks for and records in a store that has the cell's mark.
 
+use super::Record;
 use super::verdict::Verdict;
-use crate::store::{Anchor, CheckIn, Run};
-use crate::{Archive, Cell, Result, layout};
+use crate::store::{Anchor, CheckIn, Mark, Run};
+use crate::{Archive, Batch, Cell, Lookup, Name, Result, layout, read_json};
+use futures_util::future::try_join_all;
 use ironfield_protocol::NodeId;
+use ironfield_protocol::api::FeedEvent;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// How many of the latest results are looked for in a store that is being filled again.
+const RESULTS_LOOKED_FOR: usize = 32;
+
+/// By this much a result's status may be older than its batch, as far as expiry is concerned.
+const STATUS_OLDER_BY: Duration = Duration::from_secs(3600);
 
 impl Archive {
     /// Whether the store says that the cell has removed this host. It may run on, if it is cut off from the others.
@@ -28,6 +39,7 @@ impl Archive {
     pub(super) async fn review_store(
         &self,
         cell: &impl Cell,
+        record: &Record,
         anchors: Vec<Anchor>,
     ) -> Result<Verdict> {
         let Some(founding) = cell.founding() else { return Ok(Verdict::Unknown) };
@@ -39,17 +51,30 @@ impl Archive {
             }
             self.identity.state().has_checked_founding = true;
         }
-        let own = self.store.proof.expected().anchor;
+        if let Some(path) = self.first_missing_from_copy().await? {
+            return Ok(Verdict::Incomplete(format!(
+                "cannot find {path}, so the store is not whole. It may be in the middle of a copy"
+            )));
+        }
+        let (own, began) = (self.store.proof.expected().anchor, Instant::now());
         let lost = self.store.first_lost(own.into_iter().chain(anchors).collect());
-        let (lost, has_check_in) = tokio::try_join!(lost, self.store.has_check_in())?;
-        let expected = self.store.proof.expected().clone();
+        let (lost, has_check_in, has_writes) =
+            tokio::try_join!(lost, self.store.has_check_in(), self.store.has_latest_writes())?;
+        if !has_writes {
+            return self.void_mark(record).await;
+        }
+        let (expected, inherited) = (self.store.proof.expected().clone(), cell.inherited());
+        // A check-in shows that the store is no older than a retirement, and so has all that the retired cell stored.
+        let has_news = expected.has_written
+            || expected.writes.is_some_and(|it| !it.is_empty())
+            || inherited != self.identity.state().inherited;
         let mut earlier = None;
-        if !has_check_in || expected.check_in.is_none() || expected.has_written {
+        if !has_check_in || expected.check_in.is_none() || has_news {
             let mut own = self.store.check_ins(self.store.cell).await?;
             own.retain(|it| it.host == self.store.host);
-            let super::Tally { disk, serial } = self.identity.state().tally;
+            let super::Tally { disk, serial, .. } = self.identity.state().tally;
             if own.iter().all(|it| it.serial < serial) && serial > 0 {
-                return self.void_mark().await;
+                return self.void_mark(record).await;
             }
             let is_removed = own.iter().any(|it| it.disk == disk && it.run.is_none());
             self.identity.state().is_removed |= is_removed;
@@ -64,14 +89,49 @@ impl Archive {
         }
         if let Some(earlier) = earlier {
             // A full store can still be read, so a failure only has this tried again in the next round.
-            self.attempt(self.check_in(founding, &earlier)).await;
+            if self.attempt_all(self.check_in(founding, &earlier)).await.is_some() {
+                self.store.forget_writes_before(began);
+                self.identity.state().inherited = inherited;
+            }
         }
         Ok(Verdict::Right)
     }
 
+    /// Before a store is used again, something that it lacks although it has its mark. A copy brings the mark and the
+    /// feed long before the last of the matches.
+    async fn first_missing_from_copy(&self) -> Result<Option<String>> {
+        let (has_end, was_emptied) = {
+            let state = self.identity.state();
+            (state.tally.has_end && !self.store.is_confirmed(), state.was_emptied)
+        };
+        let mut paths = Vec::from_iter(has_end.then(|| self.store.end_path()));
+        let now = ironfield_server_net::clock::unix_s();
+        let age = |it: &Anchor| Duration::from_secs(now.saturating_sub(it.stored_unix_s));
+        let is_kept =
+            |it: &Anchor| self.retention.is_none_or(|kept| age(it) + STATUS_OLDER_BY < kept);
+        let anchor = self.store.proof.expected().anchor.filter(|it| was_emptied && is_kept(it));
+        if let Some(anchor) = anchor
+            && let Lookup::Found(json) = self.store.peek(anchor.batch, 0).await?
+        {
+            let status = |event| match event {
+                FeedEvent::Result { status } if status.cut_off.is_none() => {
+                    Some(layout::path(self.store.cell, Name::Status(status.id)))
+                }
+                _ => None,
+            };
+            let Batch { events, .. } = read_json(json).await?;
+            paths.extend(events.into_iter().filter_map(status).take(RESULTS_LOOKED_FOR));
+        }
+        let are_there = try_join_all(paths.iter().map(|it| self.store.has(it.clone()))).await?;
+        Ok(paths.into_iter().zip(are_there).find(|(_, is_there)| !is_there).map(|(path, _)| path))
+    }
+
     async fn check_in(&self, founding: u64, earlier: &[CheckIn]) -> Result<()> {
         if self.store.proof.expected().check_in.is_none() {
-            self.store.record_founding(founding).await?;
+            let end = self.store.put_empty(self.store.end_path());
+            let (recorded, end) = tokio::join!(self.store.record_founding(founding), end);
+            self.identity.state().tally.has_end |= end.is_ok();
+            recorded?;
         }
         let serial = earlier.iter().map(|it| it.serial).max().unwrap_or(0) + 1;
         let run = Some(Run { stream: self.feed.stream(), retention: self.retention });
@@ -88,9 +148,11 @@ impl Archive {
     }
 
     /// Replaces the mark of a store that has gone back, so that the hosts which cannot tell stop using it too.
-    async fn void_mark(&self) -> Result<Verdict> {
-        tracing::error!("the store lacks this host's latest check-in, so it has lost writes");
-        self.attempt(self.store.replace_mark(self.new_mark())).await;
+    async fn void_mark(&self, record: &Record) -> Result<Verdict> {
+        tracing::error!("the store has lost this host's latest writes");
+        let origin = format!("{} is void", record.mark);
+        let void = Mark::derived(&self.identity.home.cluster, &origin, record.moves);
+        self.attempt(self.store.replace_mark(void)).await;
         Ok(Verdict::Incomplete("finds that the store has been restored from a backup".into()))
     }
 }

@@ -6,9 +6,11 @@
 //! - the cell's *mark*, which another store and an emptied one lack;
 //! - the *anchor*, which is the last batch of the feed that this host has heard of, so any backup that lacks a result
 //!   lacks it too;
-//! - this host's latest [check-in](super::check_ins), which follows any other write of its own within seconds.
+//! - this host's latest [check-in](super::check_ins), which follows any other write of its own within seconds, and
+//!   until then that write itself.
 
 use super::Store;
+use super::mark::Mark;
 use super::shared_check::SharedCheck;
 use crate::{Lookup, Name, Result, layout};
 use anyhow::{anyhow, ensure};
@@ -16,10 +18,15 @@ use futures_util::future::try_join_all;
 use ironfield_protocol::CellId;
 use serde::{Deserialize, Serialize};
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 /// An older anchor is not looked for, since the feed expires after 14 days.
 const ANCHOR_AGE_MAX_S: u64 = 7 * 24 * 3600;
+
+/// How long a write that no check-in has followed is looked for. After that it might have expired.
+pub(crate) const WRITES_LOOKED_FOR: Duration = Duration::from_secs(600);
 
 const IS_NOT_THE_CELLS: &str =
     "the store is not known to be the cell's; see `ironfield admin health`";
@@ -58,6 +65,8 @@ pub struct Expected {
     pub check_in: Option<String>,
     /// Whether this host has stored an object since.
     pub has_written: bool,
+    /// When those that no batch follows were stored, and their paths. It is `None` if objects expire too soon for this.
+    pub writes: Option<Vec<(Instant, String)>>,
     /// Whether the latest check found one of these missing. The standing follows only after a review.
     pub has_failed_check: bool,
 }
@@ -85,8 +94,12 @@ impl Store {
     /// A number for the mark by which the store is confirmed. It is never 0, and `accept-archive` changes it.
     pub fn mark_number(&self) -> Option<u64> {
         let Standing::Confirmed(mark) = self.standing() else { return None };
-        let hash = blake3::hash(mark.as_bytes());
-        Some(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32")) | 1)
+        Some(Mark(&mark).number() | 1)
+    }
+
+    /// Whether the latest check found something missing, which the standing may not show yet.
+    pub fn has_failed_check(&self) -> bool {
+        self.proof.expected().has_failed_check
     }
 
     /// Succeeds if whatever the store lacked before this call was never stored, or has expired.
@@ -111,9 +124,13 @@ impl Store {
     async fn check(&self) -> Result<bool> {
         let Standing::Confirmed(own) = self.standing() else { return Ok(self.is_confirmed()) };
         let anchor = Vec::from_iter(self.proof.expected().anchor);
-        let (mark, lost, has_check_in) =
-            tokio::try_join!(self.read_mark(), self.first_lost(anchor), self.has_check_in())?;
-        let is_in_place = mark == Some(own) && lost.is_none() && has_check_in;
+        let (mark, lost, has_check_in, has_writes) = tokio::try_join!(
+            self.read_mark(Some(&own)),
+            self.first_lost(anchor),
+            self.has_check_in(),
+            self.has_latest_writes()
+        )?;
+        let is_in_place = mark == Some(own) && lost.is_none() && has_check_in && has_writes;
         self.proof.expected().has_failed_check = !is_in_place;
         if !is_in_place {
             self.proof.review.notify_one();
@@ -143,12 +160,45 @@ impl Store {
         }
     }
 
-    pub(crate) async fn read_mark(&self) -> Result<Option<String>> {
-        let mark = self.read_file(layout::mark_path(self.cell)).await?;
-        if mark.is_some() {
-            self.record_access.lock().unwrap().on_mark_read();
+    /// Whether the store has what this host has written since its check-in. The last that is found stands for the others
+    /// from then on, since a store that goes back loses that first.
+    pub(crate) async fn has_latest_writes(&self) -> Result<bool> {
+        let mut writes = self.proof.expected().writes.clone().unwrap_or_default();
+        writes.retain(|(at, _)| at.elapsed() < WRITES_LOOKED_FOR);
+        let are_there = try_join_all(writes.iter().map(|(_, path)| self.has(path.clone()))).await?;
+        let has_all = !are_there.contains(&false);
+        if let Some((last, _)) = writes.last().filter(|_| has_all) {
+            self.forget_writes_before(*last);
         }
-        Ok(mark.map(|it| String::from_utf8_lossy(&it).into()))
+        Ok(has_all)
+    }
+
+    pub(crate) fn forget_writes_before(&self, time: Instant) {
+        self.proof.expected().writes.iter_mut().for_each(|all| all.retain(|(at, _)| *at >= time));
+    }
+
+    /// The store's mark, for a host that expects `own`. A store that has once had `own` and now has an earlier mark has
+    /// carried out a write late. That is undone.
+    pub(crate) async fn read_mark(&self, own: Option<&str>) -> Result<Option<String>> {
+        let Some(found) = self.read_file(layout::mark_path(self.cell)).await? else {
+            return Ok(None);
+        };
+        self.record_access.lock().unwrap().on_mark_read();
+        let found = String::from_utf8_lossy(&found);
+        if let Some(own) = own.filter(|own| Mark(&found).precedes(Mark(own)))
+            && self.has(Mark(own).receipt_path(self.cell)).await?
+        {
+            tracing::warn!("the store has carried out a write of an earlier mark late");
+            // The next read tries again.
+            self.replace_mark(own.into()).await.ok();
+            return Ok(Some(own.into()));
+        }
+        Ok(Some(found.into()))
+    }
+
+    /// Records that the store is about to be given this mark. No backup from before then has that record.
+    pub(crate) async fn put_receipt(&self, mark: &str) -> Result<()> {
+        self.put_empty(Mark(mark).receipt_path(self.cell)).await
     }
 
     pub async fn is_marked_by(&self, cell: CellId) -> Result<bool> {
@@ -163,6 +213,12 @@ impl Store {
 
     pub(crate) async fn replace_mark(&self, text: String) -> Result<()> {
         self.bucket()?.replace(&layout::mark_path(self.cell).into(), text.into()).await
+    }
+
+    /// The path of an empty object whose name comes after those of all matches, so that a copy in order of name ends
+    /// with it.
+    pub(crate) fn end_path(&self) -> String {
+        format!("whole/{}", self.cell)
     }
 
     /// Each founding of a cell leaves its number in the store, which may outlast all of the cell's disks.

@@ -4,7 +4,7 @@ use super::{Standing, Store};
 use crate::{Blob, Lookup, Name, Result, Source, checksum, layout, streaming};
 use anyhow::{Context, bail, ensure};
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// How often other hosts' abandoned uploads are looked for. A host aborts its own at once.
 const UPLOADS_SWEPT_EVERY: Duration = Duration::from_secs(6 * 3600);
@@ -28,6 +28,10 @@ impl Store {
             stream => self.bucket()?.create(&layout::path(self.cell, name).into(), stream).await?,
         }
         self.proof.expected().has_written = true;
+        if let Some(writes) = self.proof.expected().writes.as_mut().filter(|_| name.is_companion())
+        {
+            writes.push((Instant::now(), layout::path(self.cell, name)));
+        }
         // A match's replay and status are followed by a batch, and are looked for once that is stored.
         if name.match_id().is_none() || name.is_companion() {
             self.ensure_in_place().await?;

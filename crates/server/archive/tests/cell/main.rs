@@ -7,4 +7,5 @@ mod feed;
 mod marks;
 mod restores;
 mod rig;
+mod slow_store;
 mod write_once;

@@ -2,7 +2,9 @@
 
 use crate::rig::*;
 use bytes::Bytes;
-use ironfield_protocol::FoundingId;
+use futures_util::future::join_all;
+use ironfield_protocol::{FoundingId, NodeId};
+use ironfield_server_archive::Attachment;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -43,4 +45,77 @@ async fn a_high_water_mark_that_an_older_build_has_written_since_is_read_too() {
     assert_eq!(fs::read(site.object(&plain)).unwrap(), b"ours");
     site.plant(&plain, "theirs");
     assert_eq!(site.open_store(1).witness(FOUNDING, None).await.unwrap(), ["ours", "theirs"]);
+}
+
+const HOSTS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+
+#[tokio::test]
+async fn a_mark_that_lands_after_a_later_order_stops_no_host() {
+    in_a_cell(async |cell| {
+        let (path, mut written) = (cell.site.object("cells/0/mark"), Vec::new());
+        for _ in 0..2 {
+            // The store loses a write, and its writer voids the mark.
+            let before = fs::read(&path).unwrap();
+            cell.host(0).archive().attach(ID, Attachment::Network, "lost".into()).await.unwrap();
+            fs::remove_dir_all(cell.site.object("replays/0")).unwrap();
+            until("the mark is void", async || fs::read(&path).unwrap() != before).await;
+            written.push(fs::read(&path).unwrap());
+            cell.accept_archive().await;
+            written.push(fs::read(&path).unwrap());
+        }
+        let right = written.pop().unwrap();
+        for late in written {
+            cell.site.plant("cells/0/mark", late);
+            for host in cell.hosts() {
+                assert!(host.denies(ID).await, "a late write has undone the order");
+            }
+            assert_eq!(fs::read(&path).unwrap(), right);
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_backup_with_an_earlier_mark_does_not_pass_for_a_late_write() {
+    in_a_cell(async |cell| {
+        cell.site.restore();
+        cell.accept_archive().await;
+        let earlier = fs::read(cell.site.object("cells/0/mark")).unwrap();
+        fs::remove_file(cell.site.object("cells/0/mark")).unwrap();
+        cell.accept_archive().await;
+        fs::remove_dir_all(cell.site.object("cells/0/receipts")).unwrap();
+        cell.site.plant("cells/0/mark", earlier);
+        assert!(!cell.host(1).denies(ID).await);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_same_order_at_every_host_at_once_is_in_effect() {
+    in_a_cell(async |cell| {
+        cell.site.restore();
+        let (hosts, mut orders) = (cell.hosts(), Vec::new());
+        for host in &hosts {
+            let (as_of, _) = host.archive().pending_move(host, &HOSTS).await.unwrap();
+            orders.push((host, host.archive().check_move(host, &HOSTS, as_of).await.unwrap()));
+        }
+        let orders =
+            orders.into_iter().map(|(host, it)| host.archive().accept_move(host, &HOSTS, it));
+        join_all(orders).await.into_iter().for_each(Result::unwrap);
+        until("the cell is well", async || cell.is_well()).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_order_that_a_host_has_not_heard_of_does_not_succeed() {
+    in_a_cell(async |cell| {
+        cell.site.restore();
+        let host = cell.host(0);
+        let (as_of, _) = host.archive().pending_move(&host, &HOSTS).await.unwrap();
+        let order = host.archive().check_move(&host, &HOSTS, as_of).await.unwrap();
+        cell.apart.lock().unwrap().insert(2);
+        assert!(host.archive().accept_move(&host, &HOSTS, order).await.is_err());
+    })
+    .await;
 }

@@ -1,7 +1,7 @@
 //! A store that has been emptied or restored from a backup denies nothing, and takes nothing, until that is accepted.
 
 use crate::rig::*;
-use ironfield_protocol::NodeId;
+use ironfield_protocol::{CellId, NodeId};
 use ironfield_server_archive::{Attachment, Lookup, Name};
 use std::fs;
 
@@ -218,4 +218,73 @@ async fn a_removed_host_finds_that_in_the_store_and_a_new_host_with_its_id_does_
     cell.work_during(until("it remembers", async || cell.host(2).archive().is_removed())).await;
     fs::remove_dir_all(site.data(2)).unwrap();
     site.run(async |cell| assert!(!cell.host(2).archive().is_removed())).await;
+}
+
+#[tokio::test]
+async fn a_store_that_has_lost_an_attachment_of_a_moment_ago_is_exposed_to_every_host() {
+    let site = Site::new().await;
+    let cell = site.idle([None; 3]);
+    cell.work_during(until("the cell is well", async || cell.is_well())).await;
+    // No host checks in between the backup and the restore.
+    site.back_up();
+    cell.host(0).archive().attach(ID, Attachment::Network, "lost".into()).await.unwrap();
+    site.restore();
+    assert!(cell.host(0).archive().store().ensure_in_place().await.is_err());
+    cell.work_during(async {
+        until("another has noticed", async || cell.host(1).archive().problem().is_some()).await;
+        assert_an_order_ends_the_doubt(&cell).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_store_that_goes_back_to_before_a_retirement_denies_nothing() {
+    in_a_cell(async |cell| {
+        let names = || {
+            let check_ins = fs::read_dir(cell.site.object("cells/0/hosts")).unwrap();
+            Vec::from_iter(check_ins.map(|it| it.unwrap().file_name()))
+        };
+        let before = names();
+        cell.site.back_up();
+        cell.inherited.lock().unwrap().push(CellId(1));
+        until("all have checked in", async || before.iter().all(|it| !names().contains(it))).await;
+        cell.site.restore();
+        for host in cell.hosts() {
+            assert!(!host.denies(ID).await);
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_store_that_is_being_copied_back_denies_nothing_until_it_is_whole() {
+    for last in ["replays", "whole"] {
+        let site = Site::new().await;
+        let cell = site.idle([None; 3]);
+        cell.work_during(async {
+            until("the cell is well", async || cell.is_well()).await;
+            cell.host(0).add(9).await.unwrap();
+        })
+        .await;
+        let aside = site.data(0).join("aside");
+        fs::rename(site.object(last), &aside).unwrap();
+        site.restore();
+        cell.work_during(async {
+            for host in cell.hosts() {
+                until("it has noticed", async || host.archive().problem().is_some()).await;
+            }
+            site.restore();
+            let says_so = |it: String| it.contains(&format!("cannot find {last}/"));
+            for host in cell.hosts() {
+                until("it has looked", async || {
+                    assert!(!host.denies(ID).await, "the match gets a 404");
+                    host.archive().problem().is_some_and(says_so)
+                })
+                .await;
+            }
+            fs::rename(&aside, site.object(last)).unwrap();
+            until("the cell is well", async || cell.is_well()).await;
+        })
+        .await;
+    }
 }

@@ -59,10 +59,18 @@ impl Site {
 
     /// Hosts with these retentions, which answer calls and do no work of their own.
     pub fn idle(&self, retentions: [Option<Duration>; 3]) -> Cell<'_> {
+        self.idle_with(retentions, |host| self.open_store(host))
+    }
+
+    pub fn idle_with(
+        &self,
+        retentions: [Option<Duration>; 3],
+        open: impl Fn(usize) -> Store,
+    ) -> Cell<'_> {
         let archives = std::array::from_fn(|host| {
             fs::create_dir_all(self.data(host)).unwrap();
             let home = Home { cluster: "c1".into(), data: self.data(host), reserve_bytes: 0 };
-            Archive::new(self.open_store(host), home, retentions[host])
+            Archive::new(open(host), home, retentions[host])
         });
         Cell { site: self, archives, apart: Mutex::default(), inherited: Mutex::default() }
     }
@@ -166,7 +174,10 @@ impl Cell<'_> {
         let order = async || {
             let (as_of, is_awaited) = host.archive().pending_move(&host, &all).await.unwrap();
             assert!(is_awaited, "no host waits for the order");
-            host.archive().accept_move(&host, &all, as_of).await.is_ok()
+            let Ok(order) = host.archive().check_move(&host, &all, as_of).await else {
+                return false;
+            };
+            host.archive().accept_move(&host, &all, order).await.is_ok()
         };
         until("the order is carried out", order).await;
         until("the cell is well", async || self.is_well()).await;

@@ -128,9 +128,8 @@ impl Matches {
         let Ok(host) = self.host() else { return };
         loop {
             tokio::time::sleep(SCAN_GAP).await;
-            if let Some(mark) = host.archive.store().mark_number() {
-                host.core.note_store_mark(mark);
-            }
+            let store = host.archive.store();
+            host.core.note_store_mark(store.mark_number().filter(|_| !store.has_failed_check()));
         }
     }
 

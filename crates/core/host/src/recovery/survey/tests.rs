@@ -77,7 +77,8 @@ fn an_entry_is_committed_if_a_majority_has_saved_it_in_its_own_term() {
     let committed_beside = |change: fn(&mut Holding)| {
         let [mut second, mut third] = [rebooted(), rebooted()];
         change(second.holding.as_mut().unwrap());
-        third.holding.as_mut().unwrap().last = at(2, 7);
+        let held = third.holding.as_mut().unwrap();
+        (held.last, held.committed) = (at(2, 7), at(2, 3));
         survey([rebooted(), second, third]).committed_before_a_hold().unwrap().index
     };
     assert_eq!(committed_beside(|_| {}), 10);
@@ -86,6 +87,13 @@ fn an_entry_is_committed_if_a_majority_has_saved_it_in_its_own_term() {
     assert_eq!(committed_beside(|it| it.is_saved = false), 7);
     assert_eq!(committed_beside(|it| it.committed_voters.push(NodeId(4))), 7);
     assert_eq!(committed_beside(|it| (it.term, it.committed) = (3, at(2, 8))), 8);
+}
+
+#[test]
+fn an_entry_that_a_majority_has_saved_is_not_committed_until_a_commit_of_its_term_is_on_record() {
+    let mut all = [rebooted(), rebooted(), rebooted()];
+    all[1].holding.as_mut().unwrap().committed = at(1, 8);
+    assert_eq!(survey(all).committed_before_a_hold(), Some(at(1, 8)));
 }
 
 #[test]
