@@ -147,6 +147,8 @@ panicked when it rebuilt a path. The walks are a weak net: with a rule taken out
 | A seat that is ahead cuts the match off; the other seats are awaited | `two-backups` |
 | Only a seat at the log's end confirms it | `backups-and-a-straggler` |
 | A hold commits no turn by itself | `backups-beside-an-unsaved-turn` |
+| Nothing is committed before the hold | `first-leader-stalls` |
+| A term with no recorded commit proves nothing | `power-cut-before-the-hold` |
 | A seat names its link | `backups-within-an-unsaved-turn` |
 | A dropped replica leaves a tombstone; a later tombstone outdates a log | `moved-and-forgotten` |
 

@@ -58,5 +58,5 @@ one of them of each batch before the match is released. A new host never says th
 ## What is left
 
 - A store that is restored together with every host's disk shows nothing.
-- A restore that loses only the last 5 s of snapshots is not noticed. Nor is one that loses only the last second's results, while their writer is down and every other host has restarted.
+- A restore that loses only the last 5 s of snapshots is [noticed by their writer alone](bugs/a-store-lost-its-last-seconds.md), so not if that has stopped. Nor is one that loses only the last second's results, while their writer is down and every other host has restarted.
 - An archive is no longer read back after a move. `archive import` verifies what it copies, and a copy between stores should use a tool that does.

@@ -39,6 +39,6 @@ That mix found one fault: a request for a match of an overdue group was told tha
 
 - After a power cut, no match resumes until the store does. One host that cannot read it stops its groups.
 - A power cut over two minutes into an outage needs `accept-archive`.
-- A cell that still uses format 3 has no due age.
+- A cell that still used format 3 had no due age. [It has one now](bugs/backups-passed-in-format-3.md).
 
 [One known issue](../docs/known-issues.md#backup-passes-for-power-cut) is left.

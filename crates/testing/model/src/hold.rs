@@ -3,7 +3,7 @@
 //! There are no timers. A seat either returns while the room is held, or stays away for good.
 
 use crate::state::{Body, Entry, Id, Log, Process, Role, SEATS, State, turns};
-use crate::{Rule, Spec, require};
+use crate::{Rule, Shortcut, Spec, require};
 
 /// What a log says of the match.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -90,13 +90,14 @@ impl Spec {
         let (log, seat) = (held_log(state.get(id)?)?, usize::from(seat));
         let (had, logged) = (&state.seats[seat], turns(&log.entries));
         let (claim, end) = (had.len(), logged.len());
-        if claim > end && self.keeps(Rule::SeatThatIsAheadCutsOff)
+        let is_believed = !self.takes(Shortcut::ClaimNeedsProof(seat as u8));
+        if claim > end && is_believed && self.keeps(Rule::SeatThatIsAheadCutsOff)
             || claim <= end && differ(had, &logged) && self.keeps(Rule::SeatNamesItsLink)
         {
             return Some(decide(state, id, Body::CutOff));
         }
         let mut next = state.clone();
-        next.edit(id).confirms[seat] = Some(claim >= end);
+        next.edit(id).confirms[seat] = Some(claim >= end && is_believed);
         Some(next)
     }
 
@@ -111,7 +112,9 @@ impl Spec {
         };
         let has_waited = self.scenario.returning?.iter().all(has_attached);
         require(has_waited || is_confirmed && !self.keeps(Rule::HoldAwaitsTheOtherSeats))?;
-        let plays_on = is_confirmed || !me.confirms.contains(&None);
+        let plays_on = is_confirmed
+            || !me.confirms.contains(&None)
+            || self.takes(Shortcut::MarksConfirmTheLog);
         Some(decide(state, id, if plays_on { Body::PlayOn } else { Body::CutOff }))
     }
 

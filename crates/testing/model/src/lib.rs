@@ -13,6 +13,8 @@ mod raft;
 mod recovery;
 pub mod scenarios;
 mod state;
+#[cfg(test)]
+mod tests;
 mod walk;
 
 use scenarios::Scenario;
@@ -63,6 +65,17 @@ pub enum Rule {
     SeatNamesItsLink,
     HoldAwaitsTheOtherSeats,
     OnlyASeatAtTheEndConfirms,
+}
+
+/// A change that would cure a known issue, and that the server does not make. `journal/cures-that-change-turns.md` has each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shortcut {
+    /// A survey does without one voter, since the store has not shown the others' disks to be old.
+    MarksVouchBesideADeadHost,
+    /// This seat has lost the proof of its turns, so its claim to later ones is ignored.
+    ClaimNeedsProof(u8),
+    /// A hold ends in play if no seat objects, since the store has not shown any disk to be old.
+    MarksConfirmTheLog,
 }
 
 /// One atomic step. Its first number is the process that takes it, and any second is its peer or a seat.
@@ -198,6 +211,10 @@ impl Spec {
 
     fn keeps(&self, rule: Rule) -> bool {
         self.without != Some(rule)
+    }
+
+    fn takes(&self, shortcut: Shortcut) -> bool {
+        self.scenario.shortcut == Some(shortcut)
     }
 
     /// The state after `step`, if it can be taken.

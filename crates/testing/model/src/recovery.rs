@@ -4,7 +4,7 @@
 //! frame and from broadcasts, but those may be lost.
 
 use crate::state::{Caveats, Disk, Id, Log, Process, Role, State, Tombstone, merge, node};
-use crate::{Rule, Spec, require};
+use crate::{Rule, Shortcut, Spec, require};
 use ironfield_core_host::inspect::{self, Absence, Answer, Extent, Holding, Position, Survey};
 use ironfield_protocol::NodeId;
 use std::sync::Arc;
@@ -122,6 +122,9 @@ impl Spec {
             needed.retain(|&host| best.members.leaving != Some(host));
         }
         needed.retain(|host| !survey.answers.contains_key(host));
+        if self.takes(Shortcut::MarksVouchBesideADeadHost) && needed.len() == 1 {
+            needed.clear();
+        }
         require(needed.iter().all(is_lost))?;
         require(best.members.contains(node(me.host)))?;
         require(best.holder == node(source.host) && source.disk.log.last() >= best.last)?;

@@ -4,6 +4,7 @@
 use crate::Draw::{High, Low};
 use crate::Fault::{Reboot, Restart, StartOver, Swap, Twin};
 use crate::Proposal::{Invite, Promote, Remove, Turn};
+use crate::Shortcut;
 use crate::Source::{self, BehindItsMarker, Damaged, Empty, HeardBy, Old};
 use crate::Step::{self, *};
 use crate::state::{Id, TWIN};
@@ -32,6 +33,7 @@ pub struct Scenario {
     /// If this is not set, a fault waits until the last one is over, and must cause no hold.
     pub may_hold: bool,
     pub may_cut_off: bool,
+    pub shortcut: Option<Shortcut>,
 }
 
 /// Any of these steps may be taken, so many times in all.
@@ -62,6 +64,7 @@ impl Scenario {
             returning: None,
             may_hold: true,
             may_cut_off: true,
+            shortcut: None,
         }
     }
 
@@ -134,7 +137,7 @@ impl Scenario {
 }
 
 /// Host 0 leads, all three hold its first entry, and each has a backup from now.
-fn led() -> Vec<Step> {
+pub(crate) fn led() -> Vec<Step> {
     let founding = [Accept(0), Accept(1), Accept(2)];
     [&founding[..], &elect(0, 1, &[1, 2]), &[Backup(0), Backup(1), Backup(2)]].concat()
 }
@@ -150,7 +153,7 @@ fn spread(leader: Id, followers: &[Id]) -> Vec<Step> {
     [&appends[..], &[Commit(leader)], &appends].concat()
 }
 
-fn decide(leader: Id, proposal: crate::Proposal, followers: &[Id]) -> Vec<Step> {
+pub(crate) fn decide(leader: Id, proposal: crate::Proposal, followers: &[Id]) -> Vec<Step> {
     [vec![Propose(leader, proposal)], spread(leader, followers)].concat()
 }
 
@@ -250,7 +253,7 @@ fn of_holds() -> Vec<Scenario> {
     let four_voters = &[invite(0, 2, 3), decide(0, Promote(3), &[1, 2, 3])].concat()[..];
     let single_faults = |id| [Reboot, Swap(Empty, High), Swap(Old, High)].map(|it| Fault(id, it));
     // Host 0 has the turn that was replaced, and wins the first election after the restore.
-    let recovered = [survey(1, &[2, 0]), survey(2, &[1, 0]), vec![Campaign(0), AskVote(0, 1)]];
+    let recovered = [survey(1, &[2, 0]), survey(2, &[0, 1]), vec![Campaign(0), AskVote(0, 1)]];
     let stalled = &[unsaved, ahead, restored, &recovered.concat(), &[WinAndStall(0)]].concat()[..];
     vec![
         seated("first-leader-stalls", &[stalled], &[0, 1]).elections(1),
@@ -385,6 +388,27 @@ pub fn limits() -> Vec<Scenario> {
         absent.turns(1).elections(1),
         running.allow(1, &[Deliver(0, 1)]).turns(1).elections(1),
         Scenario { old_disks: 2, ..smaller }.alone().elections(2),
+    ]
+}
+
+/// The scenarios that split only because they take a shortcut.
+pub fn shortcuts() -> Vec<Scenario> {
+    let (at_the_end, restored) = (&[Deliver(0, 0)][..], &restored()[..]);
+    let with = |shortcut, scenario: Scenario| {
+        Scenario { shortcut: Some(shortcut), ..scenario }.turns(1).elections(1)
+    };
+    // Host 0 is cut off with seat 1, and host 1 has lost the turn that those two have committed.
+    let partitioned = &[decide(0, Turn, &[1]), vec![Deliver(0, 1), swapped(1, Old)]].concat()[..];
+    let beside_a_dead_host = Scenario {
+        running: vec![1, 2],
+        ..seated("reboot-beside-a-dead-host", &[at_the_end, partitioned], &[0])
+    };
+    let unproven = seated("a-claim-with-no-proof", &[at_the_end, &deposed(1), restored], &[0, 1]);
+    let unconfirmed = seated("nobody-confirms", &[&deposed(1), restored], &[0]);
+    vec![
+        with(Shortcut::MarksVouchBesideADeadHost, beside_a_dead_host),
+        with(Shortcut::ClaimNeedsProof(1), unproven),
+        with(Shortcut::MarksConfirmTheLog, unconfirmed),
     ]
 }
 

@@ -72,3 +72,13 @@ fn each_limit_of_the_fault_model_splits() {
         assert!(Spec { scenario, without: None }.search(1).split.is_some(), "{name}");
     }
 }
+
+#[test]
+fn each_shortcut_splits_a_scenario_that_is_safe_without_it() {
+    for scenario in scenarios::shortcuts() {
+        let splits = |scenario| Spec { scenario, without: None }.search(1).split.is_some();
+        let (name, plain) =
+            (scenario.name, scenarios::Scenario { shortcut: None, ..scenario.clone() });
+        assert_eq!((splits(scenario), splits(plain)), (true, false), "{name}");
+    }
+}

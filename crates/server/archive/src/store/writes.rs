@@ -28,13 +28,13 @@ impl Store {
             stream => self.bucket()?.create(&layout::path(self.cell, name).into(), stream).await?,
         }
         self.proof.expected().has_written = true;
-        if let Some(writes) = self.proof.expected().writes.as_mut().filter(|_| name.is_companion())
-        {
-            writes.push((Instant::now(), layout::path(self.cell, name)));
-        }
         // A match's replay and status are followed by a batch, and are looked for once that is stored.
         if name.match_id().is_none() || name.is_companion() {
             self.ensure_in_place().await?;
+        }
+        if let Some(writes) = self.proof.expected().writes.as_mut().filter(|_| name.is_companion())
+        {
+            writes.push((Instant::now(), layout::path(self.cell, name)));
         }
         Ok(())
     }

@@ -119,3 +119,19 @@ async fn an_order_that_a_host_has_not_heard_of_does_not_succeed() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_move_is_recorded_and_reported_as_read_back_for_hosts_of_format_3() {
+    in_a_cell(async |cell| {
+        cell.site.restore();
+        cell.accept_archive().await;
+        let answer = cell.host(0).archive().whereabouts(Default::default()).await;
+        let saved = fs::read(cell.site.data(0).join("archive-id")).unwrap();
+        let all: [serde_json::Value; 2] =
+            [serde_json::to_value(answer).unwrap(), serde_json::from_slice(&saved).unwrap()];
+        for roster in all.map(|it| it["roster"].clone()) {
+            assert!(roster["moves"] == 1 && roster["is_read_back"] == true, "{roster}");
+        }
+    })
+    .await;
+}

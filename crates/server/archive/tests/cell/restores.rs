@@ -222,17 +222,13 @@ async fn a_removed_host_finds_that_in_the_store_and_a_new_host_with_its_id_does_
 
 #[tokio::test]
 async fn a_store_that_has_lost_an_attachment_of_a_moment_ago_is_exposed_to_every_host() {
-    let site = Site::new().await;
-    let cell = site.idle([None; 3]);
-    cell.work_during(until("the cell is well", async || cell.is_well())).await;
-    // No host checks in between the backup and the restore.
-    site.back_up();
-    cell.host(0).archive().attach(ID, Attachment::Network, "lost".into()).await.unwrap();
-    site.restore();
-    assert!(cell.host(0).archive().store().ensure_in_place().await.is_err());
-    cell.work_during(async {
+    in_a_cell(async |cell| {
+        cell.site.back_up();
+        cell.host(0).archive().attach(ID, Attachment::Network, "lost".into()).await.unwrap();
+        cell.site.restore();
+        assert!(cell.host(0).archive().store().ensure_in_place().await.is_err());
         until("another has noticed", async || cell.host(1).archive().problem().is_some()).await;
-        assert_an_order_ends_the_doubt(&cell).await;
+        assert_an_order_ends_the_doubt(cell).await;
     })
     .await;
 }

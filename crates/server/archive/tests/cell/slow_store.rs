@@ -3,6 +3,7 @@
 use crate::rig::*;
 use ironfield_protocol::{CellId, NodeId};
 use ironfield_server_archive::{Location, Store};
+use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use std::sync::Arc;
@@ -19,17 +20,18 @@ async fn hosts_that_start_beside_a_slow_store_come_to_use_it() {
             Location { archive: "s3://slow", keys: None, cell, host, scratch },
         )
     };
+    // This store ignores the condition on an upload in parts, so hosts would not mark it.
+    objects.put(&"cells/0/mark".into(), "c1 1".into()).await.unwrap();
+    let is_used =
+        |cell: &Cell| cell.hosts().iter().all(|it| it.archive().store().mark_number().is_some());
     let cell = site.idle_with([None; 3], open);
-    cell.work_during(until("the cell is well", async || cell.is_well())).await;
+    cell.work_during(until("the store is used", async || is_used(&cell))).await;
 
     objects.config_mut(|it| {
         (it.wait_get_per_call, it.wait_put_per_call, it.wait_delete_per_call) = (wait, wait, wait);
         (it.wait_list_per_call, it.wait_list_with_delimiter_per_call) = (wait, wait);
     });
     let cell = site.idle_with([None; 3], open);
-    cell.work_during(async {
-        until("the cell is well", async || cell.is_well()).await;
-        cell.host(0).add(9).await.unwrap();
-    })
-    .await;
+    cell.work_during(tokio::time::sleep(Duration::from_secs(90))).await;
+    assert!(is_used(&cell));
 }
