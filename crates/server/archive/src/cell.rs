@@ -17,6 +17,11 @@ pub trait Cell: Sync {
         Some(0)
     }
 
+    /// Whether etcd has yet to list this new cell. Until then its number, and so its part of the store, may be another's.
+    fn awaits_listing(&self) -> bool {
+        false
+    }
+
     /// Tells the cell that its archive is older than this founding, so that it denies no earlier match.
     fn note_refounding(&self, _founding: u64) -> impl Future<Output = Result<()>> + Send {
         std::future::ready(Ok(()))

@@ -238,6 +238,7 @@ impl Archive {
     pub(crate) async fn keep_identifying(&self, cell: &impl Cell) {
         let mut gap = DOUBT_GAP_MIN;
         loop {
+            let awaited_listing = cell.awaits_listing();
             self.identify(cell).await;
             if let Err(error) = self.save_record().await {
                 tracing::warn!(%error, "cannot record which archive the cell uses");
@@ -247,7 +248,15 @@ impl Archive {
                 self.store.is_confirmed() && self.store.proof.expected().check_in.is_some();
             gap = if is_settled { DOUBT_GAP_MIN } else { DOUBT_GAP_MAX.min(gap * 5 / 4) };
             let rest = if is_settled { ROUND_GAP } else { gap };
-            timeout(rest, self.store.proof.review.notified()).await.ok();
+            let news = async {
+                while awaited_listing && cell.awaits_listing() {
+                    sleep(DOUBT_GAP_MIN).await;
+                }
+                if !awaited_listing {
+                    self.store.proof.review.notified().await;
+                }
+            };
+            timeout(rest, news).await.ok();
         }
     }
 
@@ -408,6 +417,7 @@ impl Archive {
                  runs, or `ironfield admin accept-archive` is run, it archives nothing"
                     .into()
             }
+            Verdict::Unlisted => "does not use its archive until etcd has listed its cell".into(),
             Verdict::Unmarked => "has yet to mark its archive as the cell's".into(),
             Verdict::InFolders => {
                 "last used an archive in folders, and archives nothing. Copy every host's folder to the \

@@ -42,6 +42,9 @@ impl Archive {
         record: &Record,
         anchors: Vec<Anchor>,
     ) -> Result<Verdict> {
+        if cell.awaits_listing() {
+            return Ok(Verdict::Unlisted);
+        }
         let Some(founding) = cell.founding() else { return Ok(Verdict::Unknown) };
         // If all of a cell's disks are wiped, only its store shows that it is not new. The cell must hear that before
         // this host calls anything absent.

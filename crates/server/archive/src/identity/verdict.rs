@@ -36,6 +36,8 @@ pub enum Verdict {
     Unproven,
     /// It is the recorded store, but the archive may have moved while the host was away.
     Unconfirmed,
+    /// The cell is new, and may yet be refused for having another's number.
+    Unlisted,
     /// The store cannot be read.
     Unknown,
     /// The cell's archive is in the folders of an older release.

@@ -7,6 +7,7 @@ use ironfield_protocol::{FoundingId, NodeId};
 use ironfield_server_archive::Attachment;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 
 const FOUNDING: FoundingId = FoundingId([7; 6]);
 
@@ -132,6 +133,26 @@ async fn a_move_is_recorded_and_reported_as_read_back_for_hosts_of_format_3() {
         for roster in all.map(|it| it["roster"].clone()) {
             assert!(roster["moves"] == 1 && roster["is_read_back"] == true, "{roster}");
         }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_cell_leaves_no_founding_and_no_check_in_until_etcd_has_listed_it() {
+    let site = Site::new().await;
+    let cell = site.idle([None; 3]);
+    cell.awaits_listing.store(true, Ordering::Relaxed);
+    cell.work_during(async {
+        for host in cell.hosts() {
+            until("it says that it waits", async || {
+                assert!(!site.object("cells/0/foundings").exists());
+                assert!(!site.object("cells/0/hosts").exists());
+                host.archive().problem().is_some_and(|it| it.contains("etcd"))
+            })
+            .await;
+        }
+        cell.awaits_listing.store(false, Ordering::Relaxed);
+        until("the cell is well", async || cell.is_well()).await;
     })
     .await;
 }

@@ -17,6 +17,7 @@ use std::io::Read;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 use tokio::time::Instant;
 
@@ -72,7 +73,13 @@ impl Site {
             let home = Home { cluster: "c1".into(), data: self.data(host), reserve_bytes: 0 };
             Archive::new(open(host), home, retentions[host])
         });
-        Cell { site: self, archives, apart: Mutex::default(), inherited: Mutex::default() }
+        Cell {
+            site: self,
+            awaits_listing: false.into(),
+            archives,
+            apart: Mutex::default(),
+            inherited: Mutex::default(),
+        }
     }
 
     /// Starts the hosts, and runs `story` once they all use the store.
@@ -140,6 +147,7 @@ impl Site {
 
 pub struct Cell<'a> {
     pub site: &'a Site,
+    pub awaits_listing: AtomicBool,
     archives: [Archive; 3],
     /// The hosts on one side of a partition. Both sides reach the store.
     pub apart: Mutex<BTreeSet<usize>>,
@@ -237,6 +245,10 @@ impl ironfield_server_archive::Cell for Host<'_> {
 
     fn has_joined(&self, _: NodeId) -> bool {
         true
+    }
+
+    fn awaits_listing(&self) -> bool {
+        self.cell.awaits_listing.load(Ordering::Relaxed)
     }
 
     fn keepers(&self) -> Vec<Keeper> {

@@ -22,8 +22,12 @@ fn cell_with_a_bucket() -> (Lab, ChildGuard) {
 
 /// Waits until each host has recorded an age that it has reached by now. The first new record may be an older one.
 fn await_records(lab: &Lab) {
+    await_records_in(&lab.path("s3/bucket"));
+}
+
+fn await_records_in(bucket: &std::path::Path) {
     let read = || {
-        let founding = std::fs::read_dir(lab.path("s3/bucket/witness/0")).ok()?.next()?.ok()?;
+        let founding = std::fs::read_dir(bucket.join("witness/0")).ok()?.next()?.ok()?;
         let records = (1..=3).map(|host| std::fs::read(founding.path().join(host.to_string())));
         records.collect::<Result<Vec<_>, _>>().ok()
     };
@@ -310,8 +314,9 @@ fn without_a_bucket_a_fork_whose_loading_backups_have_undone_is_cut_off_and_stay
 fn in_format_3_every_host_knows_of_overdue_records_and_accept_archive_excuses_them() {
     let mut lab = Lab::new(false).with_cell("--format-max 3 --record-due-within-s 1");
     let id = lab.api(1).create_running("held back");
-    // Three seconds of turns give every disk a due age.
-    let turns = lab.api(1).status_once(id, |status| status.room.turns > 150).room.turns;
+    // Each host takes over two seconds for this, which gives its disk a due age.
+    await_records_in(&lab.store.objects());
+    let turns = lab.api(1).status_once(id, |_| true).room.turns;
     cut_power(&mut lab);
     std::fs::remove_dir_all(lab.store.objects().join("witness")).unwrap();
     (1..=3).for_each(|host| lab.start(host));

@@ -28,6 +28,10 @@ impl Cell for Matches {
         Some(bytes.into_iter().fold(0, |number, byte| number << 8 | u64::from(byte)))
     }
 
+    fn awaits_listing(&self) -> bool {
+        self.membership.view().awaited_listing().is_some()
+    }
+
     async fn note_refounding(&self, founding: u64) -> anyhow::Result<()> {
         self.host()?.core.call(Call::NoteRefounding(founding)).await?;
         Ok(())
