@@ -417,7 +417,11 @@ impl Archive {
                  runs, or `ironfield admin accept-archive` is run, it archives nothing"
                     .into()
             }
-            Verdict::Unlisted => "does not use its archive until etcd has listed its cell".into(),
+            Verdict::Unlisted => {
+                // It is the store that the hosts have chosen, and each needs another's word for that.
+                state.own.right_at = state.own.record.as_ref().map(|it| it.moves);
+                "does not use its archive until etcd has listed its cell".into()
+            }
             Verdict::Unmarked => "has yet to mark its archive as the cell's".into(),
             Verdict::InFolders => {
                 "last used an archive in folders, and archives nothing. Copy every host's folder to the \

@@ -50,6 +50,14 @@ async fn a_high_water_mark_that_an_older_build_has_written_since_is_read_too() {
 
 const HOSTS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 
+/// From then on, what the hosts find in an emptied store does not change.
+async fn all_have_noticed(cell: &Cell<'_>) {
+    let says_so = |it: String| it.contains("does not find the cell's archive");
+    for host in cell.hosts() {
+        until("it has noticed", async || host.archive().problem().is_some_and(says_so)).await;
+    }
+}
+
 #[tokio::test]
 async fn a_mark_that_lands_after_a_later_order_stops_no_host() {
     in_a_cell(async |cell| {
@@ -96,6 +104,7 @@ async fn the_same_order_at_every_host_at_once_is_in_effect() {
     in_a_cell(async |cell| {
         cell.site.restore();
         let (hosts, mut orders) = (cell.hosts(), Vec::new());
+        all_have_noticed(cell).await;
         for host in &hosts {
             let (as_of, _) = host.archive().pending_move(host, &HOSTS).await.unwrap();
             orders.push((host, host.archive().check_move(host, &HOSTS, as_of).await.unwrap()));
@@ -112,6 +121,7 @@ async fn the_same_order_at_every_host_at_once_is_in_effect() {
 async fn an_order_that_a_host_has_not_heard_of_does_not_succeed() {
     in_a_cell(async |cell| {
         cell.site.restore();
+        all_have_noticed(cell).await;
         let host = cell.host(0);
         let (as_of, _) = host.archive().pending_move(&host, &HOSTS).await.unwrap();
         let order = host.archive().check_move(&host, &HOSTS, as_of).await.unwrap();
@@ -151,6 +161,8 @@ async fn a_cell_leaves_no_founding_and_no_check_in_until_etcd_has_listed_it() {
             })
             .await;
         }
+        // The hosts go through more rounds meanwhile.
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
         cell.awaits_listing.store(false, Ordering::Relaxed);
         until("the cell is well", async || cell.is_well()).await;
     })
