@@ -13,6 +13,7 @@ That review's draft had two faults, which we found by reading it:
 ## Test
 
 `an_abort_keeps_no_replaced_turn_though_the_first_leader_cannot_log_the_hold`, which was expected to fail, and `an_abort_keeps_no_replaced_turn_though_the_power_fails_again_before_the_hold`.
+Two unit tests in `withholding.rs` cover the draft's faults.
 [The model](../model-checking.md) has both rules. It splits in `first-leader-stalls` without the first, and in `power-cut-before-the-hold` without the second.
 The fixture of `an_entry_is_committed_if_a_majority_has_saved_it_in_its_own_term` recorded no commit at all, and now records one of that term.
 

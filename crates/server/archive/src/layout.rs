@@ -13,6 +13,7 @@
 //! index/<cell>/                                the search index
 //! expiry/<section>/<cell>/                     which objects expire on which day
 //! cells/<cell>/mark                            what tells this store from another
+//! cells/<cell>/receipts/<number>               says that an order has given this store that mark
 //! cells/<cell>/foundings/<number>              one for each time that the cell was founded
 //! cells/<cell>/hosts/<check-in>                each host's stream and retention, or its removal
 //! cells/<cell>/horizon/{begun,swept}/<time>    how far the cell's replays have expired
@@ -20,7 +21,9 @@
 //! cells/<cell>/rescued                         says that a lost cell's matches are in the feed
 //! cells/<cell>/tokens/<number>                 left by a host to find out who shares its store
 //! uploads/<cell>-<host>-<number>               names an unfinished upload in parts, so that it can be aborted
+//! whole/<cell>                                 comes after every match in a copy that goes by name
 //! witness/<cell>/<founding>/<host>             how far that host's disk has come
+//! witness/<cell>/<founding>/<host>.versions/   the same, under a new name each time
 //! ```
 
 use crate::{Attachment, Name};

@@ -19,8 +19,9 @@ fn a_force_closed_groups_match_is_archived_after_two_more_wipes() {
     play(58_004_921, "plain,forget,saves");
 }
 
+/// This seed showed `damaged-segment-stays` until the timing of upgrades changed. The cause has not been cured, and no
+/// other seed is known.
 #[test]
-#[should_panic(expected = "has not swept up")]
 fn a_force_closed_groups_damaged_segment_is_deleted() {
     play(58_015_090, "upgrade,officials,predict");
 }
