@@ -169,3 +169,60 @@ fn a_result_in_a_bucket_is_written_once_and_is_safe_once_another_zone_has_heard_
     });
     assert_eq!(attempts, [(1, false), (0, false), (0, true)]);
 }
+
+#[test]
+fn a_rescue_announces_each_ending_once_in_batches_of_bounded_size() {
+    use ironfield_core_archive::Announcements;
+    let (lost, heir) = (ironfield_protocol::CellId(1), ironfield_protocol::CellId(0));
+    let large = |id| MatchStatus { label: "x".repeat(700_000), ..status(id) };
+    let statuses = Vec::from_iter((0..100).map(large));
+    let batches = Announcements::new(lost, Default::default()).add(heir, statuses.clone());
+    assert!(batches.iter().all(|it| serde_json::to_vec(&it.1).unwrap().len() < 16 << 20));
+
+    // Another host goes on where the first has crashed.
+    let mut later = Announcements::new(lost, Default::default());
+    batches[..3].iter().for_each(|it| later.note(&it.1));
+    let rest = later.add(heir, statuses.clone());
+    assert!(rest.iter().map(|it| it.0).eq(batches[3..].iter().map(|it| it.0)));
+    let events = batches[..3].iter().chain(&rest).flat_map(|it| &it.1.events);
+    let ids = events.filter_map(|event| match event {
+        FeedEvent::Result { status } => Some(status.id),
+        _ => None,
+    });
+    assert!(ids.eq(statuses.iter().map(|it| it.id)));
+    assert!(later.add(heir, statuses).is_empty());
+}
+
+/// Its status has a tenth of a page's bytes.
+fn with_a_long_history(id: u8) -> MatchStatus {
+    MatchStatus { label: "x".repeat(ironfield_protocol::api::PAGE_BYTES_MAX / 10), ..status(id) }
+}
+
+#[test]
+fn results_that_wait_together_go_into_batches_of_about_a_page() {
+    let mut archiver = archiver();
+    for status in (0..31).map(with_a_long_history) {
+        archiver.archive(Ended { status, status_file: None, replay: None });
+    }
+    let outcome = run(&mut archiver, |_, _| false);
+    let results = outcome.batches.iter().map(|(_, events)| events.matches('R').count());
+    assert_eq!(Vec::from_iter(results), [1, 10, 10, 10]);
+    assert_eq!(outcome.verdicts.iter().filter(|(_, is_safe)| *is_safe).count(), 31);
+}
+
+#[test]
+fn a_page_of_the_feed_ends_by_its_bytes_whichever_batch_comes_first() {
+    for is_first_late in [false, true] {
+        let unread = [((STREAM, Default::default()), (0..30).map(|it| (it, None)).collect())];
+        let mut cursor = Default::default();
+        let mut reader = ironfield_core_archive::PageReader::new(unread.into(), &mut cursor);
+        let mut asked = Vec::from_iter(std::iter::from_fn(|| reader.next_fetch()));
+        asked.rotate_left(is_first_late.into());
+        for (id @ (_, number), _) in asked {
+            let events = vec![FeedEvent::Result { status: with_a_long_history(number as u8) }];
+            let previous = number.checked_sub(1);
+            reader.on_fetched(id, Batch { previous, events, ..Batch::default() });
+        }
+        assert_eq!((reader.into_events().len(), cursor[&STREAM]), (10, 10));
+    }
+}

@@ -81,11 +81,20 @@ pub struct Gate {
     verified: Half,
     unverified: Half,
     next_order: u64,
+    /// How many addresses have a connection that waits to be read.
+    pub addresses_waiting: usize,
+    /// How many reads it has ever begun.
+    pub reads: usize,
 }
 
 impl Gate {
     pub fn len(&self) -> usize {
         self.places.len()
+    }
+
+    /// How many of an address's connections wait to be read.
+    pub fn waiting_at(&self, source: Source) -> usize {
+        self.addresses.get(&subscriber(source)).map_or(0, |it| it.waiting.len())
     }
 
     /// Gives a place to a connection that called at `arrived`. Returns false, and gives none, if
@@ -134,7 +143,8 @@ impl Gate {
         if address.idle.remove(&place.order).is_some() {
             place.order = order;
             address.waiting.insert(order, conn);
-            let source = place.source;
+            let (source, is_first) = (place.source, address.waiting.len() == 1);
+            self.addresses_waiting += usize::from(is_first);
             self.schedule_first(now, source, scheduler);
         }
     }
@@ -147,7 +157,9 @@ impl Gate {
             place.order = order;
             address.idle.insert(order, conn);
             address.reads_without_ticket += 1;
-            let source = place.source;
+            let (source, was_last) = (place.source, address.waiting.is_empty());
+            self.addresses_waiting -= usize::from(was_last);
+            self.reads += 1;
             self.schedule_first(now, source, scheduler);
         }
     }
@@ -170,7 +182,8 @@ impl Gate {
         let half = if source.is_verified { &mut self.verified } else { &mut self.unverified };
         half.ranks.remove(&address.rank(source));
         half.places -= 1;
-        address.waiting.remove(&order);
+        let was_last = address.waiting.remove(&order).is_some() && address.waiting.is_empty();
+        self.addresses_waiting -= usize::from(was_last);
         address.idle.remove(&order);
         if address.len() > 0 {
             half.ranks.insert(address.rank(source));
