@@ -18,8 +18,8 @@ clientAddress: ""
 privateHosts: false
 
 # Each cell, under its number. With `gatewaysMax`, the gateways scale by their processor time, from `gateways` up.
-# A cell may have an `image`, `settings` and a `nodeSelector` of its own. Without `hosts` it begins with three, and then keeps
-# the number that you scale it to. With no cell listed there is cell 0.
+# A cell may have an `image`, `settings` and a `nodeSelector` of its own, and a null there takes a setting away. Without `hosts`
+# it begins with three, and then keeps the number that you scale it to. With no cell listed there is cell 0.
 #   "0": {hosts: 6, gateways: 3}
 cells: {}
 

@@ -7,6 +7,28 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{ list "sh" "-c" (print (.root.Files.Get "files/common.sh") (.root.Files.Get (printf "files/%s.sh" .name))) .name | toJson }}
 {{- end }}
 
+{{/*
+Fills the dictionary `into` with the settings of one `role` in a `cell`, under their flags. It also takes `root`.
+A key may be spelt with `_` or `-`. The most specific value prevails, and a null takes the setting away.
+*/}}
+{{- define "ironfield.gatherSettings" }}
+{{- range $settings := list .root.Values.settings (get .root.Values .role).settings .cell.settings }}
+{{- $spellings := dict }}
+{{- range $key, $value := $settings }}
+{{- $flag := print "--" (replace "_" "-" $key) }}
+{{- if hasKey $spellings $flag }}
+{{- fail (printf "`%s` and `%s` are the same setting: remove one of them" (get $spellings $flag) $key) }}
+{{- end }}
+{{- $_ := set $spellings $flag $key }}
+{{- if kindIs "invalid" $value }}
+{{- $_ = unset $.into $flag }}
+{{- else }}
+{{- $_ = set $.into $flag $value }}
+{{- end }}
+{{- end }}
+{{- end }}
+{{- end }}
+
 {{/* The hosts or the gateways of one cell. It takes `root`, `number`, `cell` and `role`. */}}
 {{- define "ironfield.nodes" }}
 {{- $values := .root.Values }}
@@ -91,8 +113,10 @@ spec:
             {{- $peer := printf "%s-%s-host-%d.%s-nodes.%s.svc" $release.Name $.number $index $release.Name $release.Namespace }}
             - --peer={{ add (mul (atoi $.number) 1000) 1 $index }}@{{ $peer }}:7001@{{ $peer }}:7000
             {{- end }}
-            {{- range $key, $value := mergeOverwrite (dict "archive" (include "ironfield.storeUrl" .root)) $values.settings $own.settings (.cell.settings | default dict) }}
-            {{- $flag := print "--" (replace "_" "-" $key) }}
+            {{- $settings := dict }}
+            {{- include "ironfield.gatherSettings" (dict "root" .root "cell" .cell "role" .role "into" $settings) }}
+            {{- $_ := set $settings "--archive" (dig "--archive" (include "ironfield.storeUrl" .root) $settings) }}
+            {{- range $flag, $value := $settings }}
             {{- if and (not $isHost) (has $flag $forHosts) }}
             {{- else if kindIs "bool" $value }}
             {{- if $value }}

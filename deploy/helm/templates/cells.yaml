@@ -3,8 +3,9 @@
 {{- end }}
 {{- $needsStore := false }}
 {{- range $number, $cell := .Values.cells | default (dict "0" dict) }}
-{{- $settings := mergeOverwrite (dict) $.Values.settings $.Values.host.settings ($cell.settings | default dict) }}
-{{- $needsStore = or $needsStore (not (hasKey $settings "archive")) }}
+{{- $settings := dict }}
+{{- include "ironfield.gatherSettings" (dict "root" $ "cell" $cell "role" "host" "into" $settings) }}
+{{- $needsStore = or $needsStore (not (hasKey $settings "--archive")) }}
 {{- if and $.Values.privateHosts (lt (int ($cell.gateways | default 0)) 2) }}
 {{- fail (printf "with `privateHosts`, players can reach only gateways: set `cells.%s.gateways` to 2 or more" $number) }}
 {{- end }}
