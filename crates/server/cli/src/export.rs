@@ -15,6 +15,6 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<ExitCode> {
     tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
-    ironfield_server_export::run(args.remote.client()?, &args.postgres).await?;
+    ironfield_server_export::run(|| args.remote.client(), &args.postgres).await?;
     Ok(ExitCode::SUCCESS)
 }

@@ -20,6 +20,7 @@ use serde_json::Value;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 const CELLS_READ_EVERY: Duration = Duration::from_secs(10);
@@ -41,9 +42,16 @@ struct Page {
 }
 
 /// Follows the feeds for ever. It fails only if it cannot reach the cluster or the database at its start.
-pub async fn run(api: Client, postgres_url: &str) -> Result<()> {
+///
+/// The cluster's keys may be rotated meanwhile, so it has `connect` make a new client each time that it lists the cells.
+pub async fn run(connect: impl Fn() -> Result<Client>, postgres_url: &str) -> Result<()> {
+    let api = watch::Sender::new(connect()?);
+    let list_cells = async || {
+        let api = api.borrow().clone();
+        api.get::<Cluster>("/v1/cluster").await
+    };
     let database = Arc::new(Database::open(postgres_url).await?);
-    let mut cluster: Cluster = api.get("/v1/cluster").await.context("cannot list the cells")?;
+    let mut cluster = list_cells().await.context("cannot list the cells")?;
     let mut followers = BTreeMap::<CellId, AbortHandle>::new();
     loop {
         // The events of a retired cell are in its heir's feed.
@@ -53,21 +61,29 @@ pub async fn run(api: Client, postgres_url: &str) -> Result<()> {
         for &cell in &cluster.cells {
             followers.entry(cell).or_insert_with(|| {
                 tracing::info!(%cell, "following the feed");
-                let (follower, handle) = abortable(follow(api.clone(), database.clone(), cell));
+                let (follower, handle) = abortable(follow(api.subscribe(), database.clone(), cell));
                 tokio::spawn(follower);
                 handle
             });
         }
         sleep(CELLS_READ_EVERY).await;
-        match api.get("/v1/cluster").await {
+        match connect() {
+            Ok(latest) => _ = api.send_replace(latest),
+            Err(error) => tracing::warn!(
+                error = format!("{error:#}"),
+                "cannot read the keys again; keeping the old ones"
+            ),
+        }
+        match list_cells().await {
             Ok(latest) => cluster = latest,
             Err(error) => tracing::warn!(%error, "cannot list the cells"),
         }
     }
 }
 
-async fn follow(api: Client, database: Arc<Database>, cell: CellId) {
+async fn follow(api: watch::Receiver<Client>, database: Arc<Database>, cell: CellId) {
     loop {
+        let api = api.borrow().clone();
         if let Err(error) = copy_page(&api, &database, cell).await {
             tracing::warn!(%cell, error = format!("{error:#}"), "cannot copy the feed; trying again");
             sleep(RETRY_AFTER).await;

@@ -14,6 +14,8 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
+mod rotation;
+
 struct Postgres {
     port: u16,
     process: Option<ChildGuard>,
