@@ -25,7 +25,7 @@ impl Rpc for Join {
         let mut members = Vec::from_iter(node.own_members().iter().map(|it| it.id));
         let recorded = node.host()?.core.recorded_hosts();
         members.extend(recorded.ok_or_else(|| Error::unavailable("this host is starting"))?);
-        let retention = node.host()?.archive.retention_to_inherit().await.map_err(failed)?;
+        let retention = node.host()?.archive.longest_retention().await.map_err(failed)?;
         let retention_ms = retention.map(|it| it.as_millis() as u64);
         let kind = if self.is_host { Kind::Host } else { Kind::Gateway };
         let id = node.host()?.archive.store().claim_id(kind, &members).await.map_err(failed)?;

@@ -8,8 +8,8 @@ use ironfield_protocol::{CellId, NodeId};
 use std::time::Duration;
 
 impl Archive {
-    /// The retention for a new host, which is `None` for ever. It is the longest, so that replacing hosts never shortens it.
-    pub async fn retention_to_inherit(&self) -> Result<Option<Duration>> {
+    /// The longest retention that the cell's hosts have recorded, which is `None` for ever.
+    pub async fn longest_retention(&self) -> Result<Option<Duration>> {
         let recorded = of_members(&self.store.check_ins(self.store.cell).await?);
         let longer = |one: Option<Duration>, (_, other)| one.zip(other).map(|(a, b)| a.max(b));
         Ok(recorded.into_iter().fold(self.retention, longer))

@@ -55,7 +55,9 @@ pub async fn settle(node: &mut NodeArgs, host: Option<&mut ReplicaArgs>) -> Resu
             saved
         }
     };
-    let Saved { joined: Joined { id, cell, region, archive, retention_ms, etcd }, through } = saved;
+    // The cell's retention is not taken over: a copy would go on deleting replays after the setting was removed.
+    let Saved { joined: Joined { id, cell, region, archive, retention_ms: _, etcd }, through } =
+        saved;
     ensure!(
         [CellId(0), cell].contains(&node.cell),
         "--cell is {}, but this node has joined cell {cell}",
@@ -66,10 +68,8 @@ pub async fn settle(node: &mut NodeArgs, host: Option<&mut ReplicaArgs>) -> Resu
     if node.etcd.is_empty() {
         node.etcd = etcd.iter().map(|url| url.parse()).collect::<Result<_, _>>()?;
     }
-    // Whoever names the archive also says how long it keeps replays, so that no old setting deletes any.
-    if let Some(host) = host.filter(|host| host.archive.is_none()) {
-        host.archive = Some(archive);
-        host.retention_days = host.retention_days.or(retention_ms.map(Duration::from_millis));
+    if let Some(host) = host {
+        host.archive.get_or_insert(archive);
     }
     if node.api.ip().is_unspecified() {
         node.advertised.default_to(|| own_address_towards(through))?;

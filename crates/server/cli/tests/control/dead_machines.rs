@@ -70,7 +70,7 @@ fn nodes_that_join_at_once_get_ids_of_their_own_and_keep_them() {
 }
 
 #[test]
-fn a_new_host_is_given_the_cells_longest_retention_whichever_host_it_asks() {
+fn a_new_host_is_told_the_cells_longest_retention_whichever_host_it_asks() {
     for (longest, days) in [("--retention-days 2", Some(2)), ("", None)] {
         let lab = Lab::new(false).with_hosts(["--retention-days 1", "--retention-days 1", longest]);
         until("host 3 has checked in", || {
@@ -83,6 +83,23 @@ fn a_new_host_is_given_the_cells_longest_retention_whichever_host_it_asks() {
             answer.filter(|it| it.status != 503).map(|it| it.json())
         });
         assert_eq!(joined.retention_ms, days.map(|it| it * 86_400_000));
+    }
+}
+
+#[test]
+fn a_host_that_joins_keeps_replays_by_no_setting_but_its_own() {
+    let mut lab = a_cell(false, "--retention-days 1");
+    for (name, flags, recorded) in [(4, "", ".ever"), (5, "--retention-days 2", ".172800000")] {
+        launch(&mut lab, name, "host", flags);
+        let id = format!("{}.", status_of(&lab, name).info.id);
+        let check_in = until("it has checked in", || {
+            let files = std::fs::read_dir(lab.store.objects().join("cells/7/hosts")).ok()?;
+            files
+                .flatten()
+                .filter_map(|it| it.file_name().into_string().ok())
+                .find(|it| it.starts_with(&id))
+        });
+        assert!(check_in.ends_with(recorded), "{check_in}");
     }
 }
 
