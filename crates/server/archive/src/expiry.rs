@@ -1,8 +1,10 @@
 //! Deletes old objects, by a time that no single host's clock decides.
 //!
 //! A fast clock would make every object look old, so the time is the median of the machines' clocks. Where there are
-//! two medians, the one that keeps an object longer is taken.
+//! two medians, the one that keeps an object longer is taken. A slow clock would date every object too early, so each has
+//! [two dates](dates).
 
+mod dates;
 mod plan;
 mod retention;
 mod sweep;
@@ -15,6 +17,7 @@ use ironfield_protocol::CellId;
 use ironfield_protocol::api::MatchStatus;
 use std::sync::Mutex;
 use std::time::Duration;
+use sweep::Expired;
 use tokio::time::Instant;
 
 /// How long the results feed is kept, which is how long a studio's backend may be down without
@@ -36,7 +39,8 @@ const SWEEP_EVERY_MAX: Duration = Duration::from_secs(6 * 3600);
 /// How often a long sweep reads the retention again.
 const CONFIRM_EVERY: Duration = Duration::from_secs(5);
 
-/// S3 takes no request from a clock that is further than this from its own, by which it dates objects.
+/// S3 takes no request from a clock that is further than this from its own, by which it dates objects. No deletion relies
+/// on that.
 const STORE_CLOCK_ERROR_S: u64 = 900;
 
 /// The cell's time, in seconds since 1970. The true time is within it if at most one clock is
@@ -159,9 +163,11 @@ impl Archive {
                     let is_sweeper = crate::indexers(cell).first() == Some(&cell.me());
                     match section {
                         FEED => {
-                            let cutoff = self.advance_feed_expiry().await?;
+                            let expired = Expired::before(self.advance_feed_expiry().await?);
                             match is_sweeper {
-                                true => Ok(self.sweep(cell, section, owner, cutoff).await?.deleted),
+                                true => {
+                                    Ok(self.sweep(cell, section, owner, expired).await?.deleted)
+                                }
                                 false => Ok(0),
                             }
                         }
@@ -197,13 +203,16 @@ impl Archive {
         };
         let cutoff = now.saturating_sub(retention.as_secs());
         let sweep = async {
-            self.store.raise(Horizon::Begun, owner, cutoff).await?;
-            let swept = self.sweep(cell, REPLAYS, owner, cutoff).await?;
+            // A full store takes no horizon. Deleting replays makes room for one, and the next sweep does the rest.
+            let begun = self.store.raise(Horizon::Begun, owner, cutoff).await;
+            let expired = Expired { spares_results: begun.is_err(), ..Expired::before(cutoff) };
+            let swept = self.sweep(cell, REPLAYS, owner, expired).await;
+            let swept = begun.and(swept)?;
             self.store.raise(Horizon::Swept, owner, swept.before_unix_s).await?;
             let mut deleted = swept.deleted;
             // Nobody keeps a retired cell's index, which has players' ids.
             if owner != self.store.cell {
-                deleted += self.sweep(cell, INDEX, owner, cutoff).await?.deleted;
+                deleted += self.sweep(cell, INDEX, owner, expired).await?.deleted;
             }
             Ok(deleted)
         };

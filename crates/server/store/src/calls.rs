@@ -4,12 +4,15 @@ use crate::access::Access;
 use crate::directory::{self, Condition, Directory, Error, Query, version};
 use crate::uploads::{UploadName, Uploads};
 use futures_util::StreamExt;
+use hyper::HeaderMap;
 use s3s::dto::*;
 use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use std::io::{Seek, SeekFrom};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use tempfile::NamedTempFile;
+use time::OffsetDateTime;
+use time::format_description::well_known::Iso8601;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
 use tokio_util::io::ReaderStream;
 
@@ -85,6 +88,16 @@ fn condition(if_match: Option<IfMatch>, if_none_match: Option<IfNoneMatch>) -> S
     }
 }
 
+/// The date of an object that is written now. Objects expire by their dates, so if this machine's clock is behind the
+/// writer's, the writer's counts. The fraction of a second is always this machine's, since it tells versions apart.
+fn date_of(headers: &HeaderMap) -> SystemTime {
+    let signed = headers.get("x-amz-date").and_then(|it| it.to_str().ok());
+    let signed = signed.and_then(|it| OffsetDateTime::parse(it, &Iso8601::DEFAULT).ok());
+    let now = SystemTime::now();
+    let behind = signed.and_then(|it| SystemTime::from(it).duration_since(now).ok());
+    now + Duration::from_secs(behind.unwrap_or_default().as_secs())
+}
+
 /// An object is a plain file, which has no place for it.
 fn refuse_metadata(metadata: Option<Metadata>) -> S3Result<()> {
     match metadata.is_none_or(|it| it.is_empty()) {
@@ -118,7 +131,9 @@ impl S3 for Calls {
         refuse_metadata(metadata)?;
         let (condition, draft) = (condition(if_match, if_none_match)?, self.receive(body).await?);
         self.access.confirm(&req.credentials)?;
-        let version = self.on_disk(move |disk| disk.publish(&bucket, &key, draft, &condition));
+        let version = self.on_disk(move |disk| {
+            disk.publish(&bucket, &key, draft, date_of(&req.headers), &condition)
+        });
         let e_tag = Some(ETag::Strong(version.await?));
         Ok(S3Response::new(PutObjectOutput { e_tag, ..Default::default() }))
     }
@@ -246,7 +261,7 @@ impl S3 for Calls {
             for part in parts {
                 std::io::copy(&mut std::fs::File::open(&*part)?, draft.as_file_mut())?;
             }
-            disk.publish(&target.bucket, &target.key, draft, &condition)
+            disk.publish(&target.bucket, &target.key, draft, date_of(&req.headers), &condition)
         });
         let e_tag = Some(ETag::Strong(version.await?));
         // The object is stored even if the upload was aborted meanwhile.
@@ -290,5 +305,53 @@ impl S3 for Calls {
             next_upload_id_marker: last.map(|name| name.id),
             ..Default::default()
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ironfield_server_net::Keys;
+    use s3s::auth::Credentials;
+
+    #[tokio::test]
+    async fn an_object_is_dated_by_the_later_of_the_stores_clock_and_its_writers() {
+        let root = tempfile::tempdir().unwrap();
+        let keys = Keys::generate(&root.path().join("keys"), &[]).unwrap();
+        let key = keys.store_keys().remove(0);
+        let directory = Directory::open(&root.path().join("store"), "bucket").unwrap();
+        let calls = Calls::new(directory, Access { keys, extra_key: None, tls: true });
+        let in_2100 = SystemTime::UNIX_EPOCH + Duration::from_secs(4_102_444_799);
+        for (signed, least) in
+            [("21000101T000000Z", in_2100), ("19990101T000000Z", SystemTime::now())]
+        {
+            let request = S3Request {
+                input: PutObjectInput {
+                    bucket: "bucket".into(),
+                    key: "a".into(),
+                    ..Default::default()
+                },
+                method: hyper::Method::PUT,
+                uri: Default::default(),
+                headers: HeaderMap::from_iter([(
+                    "x-amz-date".parse().unwrap(),
+                    signed.parse().unwrap(),
+                )]),
+                extensions: Default::default(),
+                credentials: Some(Credentials {
+                    access_key: key.id.clone(),
+                    secret_key: key.secret.clone().into(),
+                }),
+                region: None,
+                service: None,
+                trailing_headers: None,
+            };
+            calls.put_object(request).await.unwrap();
+            let date = calls.directory.read("bucket", "a").unwrap().1.modified().unwrap();
+            assert!(
+                (least..least + Duration::from_secs(3600)).contains(&date),
+                "{signed}: {date:?}"
+            );
+        }
     }
 }

@@ -133,17 +133,18 @@ impl Directory {
         Ok(NamedTempFile::new_in(self.root.join(DRAFTS))?)
     }
 
-    /// Makes the draft an object, durably, if the condition holds. Returns its version.
+    /// Makes the draft an object with this date, durably, if the condition holds. Returns its version.
     pub(crate) fn publish(
         &self,
         bucket: &str,
         key: &str,
         draft: NamedTempFile,
+        date: SystemTime,
         condition: &Condition,
     ) -> Result<String> {
         let (top, path) = (self.bucket(bucket)?, self.path(bucket, key)?);
         // The kernel's own dates are too coarse to tell two versions apart.
-        draft.as_file().set_modified(SystemTime::now())?;
+        draft.as_file().set_modified(date)?;
         draft.as_file().sync_all()?;
         let new_version = version(&draft.as_file().metadata()?);
         let _name = self.lock_of(&path).write().expect(UNPOISONED);
@@ -312,7 +313,8 @@ fn no_key_or_bucket_leads_out_of_its_folder() {
     ] {
         let query = Query { prefix: key.into(), after: "".into(), folds: false, limit: 9 };
         let outcomes = [
-            disk.publish(bucket, key, disk.draft().unwrap(), &Condition::Any).err(),
+            disk.publish(bucket, key, disk.draft().unwrap(), SystemTime::now(), &Condition::Any)
+                .err(),
             disk.read(bucket, key).err(),
             disk.list(bucket, &query).err(),
             disk.delete(bucket, key).err(),

@@ -9,7 +9,7 @@
 //! expiry/<section>/<cell>/progress         how far the listing has come
 //! ```
 
-use super::STORE_CLOCK_ERROR_S;
+use super::{Expired, STORE_CLOCK_ERROR_S};
 use crate::layout::EXPIRY;
 use crate::{Archive, Cell, Result};
 use futures_util::TryStreamExt;
@@ -31,11 +31,12 @@ struct Progress {
     after: Option<String>,
 }
 
-/// One cell's objects in one section of the store.
+/// One cell's objects in one section of the store, and which of them a sweep deletes.
 #[derive(Clone, Copy)]
 struct Area<'a> {
     section: &'a str,
     owner: CellId,
+    expired: Expired,
 }
 
 impl Area<'_> {
@@ -56,15 +57,15 @@ pub(super) struct Swept {
 }
 
 impl Archive {
-    /// Deletes the objects from before `cutoff`, but for those that must wait for the rest of their day.
+    /// Deletes the objects that have expired, but for those that must wait for the rest of their day.
     pub(super) async fn sweep(
         &self,
         cell: &impl Cell,
         section: &str,
         owner: CellId,
-        cutoff: u64,
+        expired: Expired,
     ) -> Result<Swept> {
-        let area = Area { section, owner };
+        let (area, cutoff) = (Area { section, owner, expired }, expired.cutoff);
         let saved = self.store.read_file(format!("{}/progress", area.plan())).await?;
         let mut progress: Progress =
             saved.and_then(|it| serde_json::from_slice(&it).ok()).unwrap_or_default();
@@ -105,7 +106,7 @@ impl Archive {
         let (text, prefix) = (String::from_utf8_lossy(&text), area.objects() + "/");
         let paths =
             Vec::from_iter(text.lines().filter(|it| it.starts_with(&prefix)).map(String::from));
-        let deletion = self.delete_expired(cell, paths).await;
+        let deletion = self.delete_expired(cell, paths, area.expired).await;
         if deletion.left.is_empty() {
             self.store.delete(file).await?;
         } else if deletion.deleted > 0 {
@@ -135,8 +136,8 @@ impl Archive {
         while let Some(mut chunk) = chunks.try_next().await? {
             let last =
                 chunk.last().filter(|_| chunk.len() == OBJECTS_AT_ONCE).map(|it| it.0.clone());
-            let expired = chunk.extract_if(.., |(_, unix_s)| *unix_s < cutoff);
-            let mut deletion = self.delete_expired(cell, expired.map(|it| it.0).collect()).await;
+            let old = chunk.extract_if(.., |(_, unix_s)| *unix_s < cutoff).map(|it| it.0);
+            let mut deletion = self.delete_expired(cell, old.collect(), area.expired).await;
             // A store that is full takes no plan, and must be swept all the same.
             if is_worth_planning && planned.is_ok() {
                 chunk.retain(|(_, unix_s)| *unix_s < until_unix_s);
