@@ -33,6 +33,10 @@ impl Rpc for ReadTimeline {
     type Server = Matches;
     type Response = (Timeline, Option<u64>);
 
+    fn is_shown(&self) -> bool {
+        true
+    }
+
     async fn handle(self, node: &Matches) -> Result<Self::Response> {
         let hosts = node.own_hosts();
         let answers = join_all(hosts.iter().map(|host| node.copy_of_timeline(host, self.0))).await;
@@ -84,8 +88,8 @@ impl Matches {
                 "part of the archive is out of reach, which may have the match's timeline",
             )),
             Lookup::Absent => {
-                if is_released || Inspect(id).handle(self).await?.replicas.is_empty() {
-                    Err(Error::not_found("the match's timeline was not kept"))
+                if Inspect(id).handle(self).await?.replicas.is_empty() || is_released {
+                    Err(Error::conflict("the match's timeline was not kept"))
                 } else {
                     Err(Error::unavailable("the match's replicas are starting"))
                 }
