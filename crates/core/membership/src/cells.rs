@@ -128,10 +128,19 @@ impl View {
 
     /// The cell that answers for the matches and the feed of `cell`: itself, until it is retired.
     pub fn heir_of(&self, cell: CellId) -> CellId {
+        self.line_from(cell).find(|&cell| !self.is_retired(cell)).unwrap_or(self.me().info.cell)
+    }
+
+    /// The retired cells that have answered for the matches of `cell`, beginning with itself.
+    pub fn former_holders(&self, cell: CellId) -> Vec<CellId> {
+        self.line_from(cell).take_while(|&cell| self.is_retired(cell)).collect()
+    }
+
+    /// A cell, the one that retired it, and so on.
+    fn line_from(&self, cell: CellId) -> impl Iterator<Item = CellId> {
         let next = |&cell: &CellId| self.record(cell)?.heir;
         // Two cells that were cut off from each other may each have retired the other.
-        let mut line = std::iter::successors(Some(cell), next).take(self.records.len() + 1);
-        line.find(|&cell| !self.is_retired(cell)).unwrap_or(self.me().info.cell)
+        std::iter::successors(Some(cell), next).take(self.records.len() + 1)
     }
 
     /// The retired cells that this node's cell answers for.

@@ -50,7 +50,12 @@ pub trait Cell: Sync {
         Vec::new()
     }
 
-    /// Those of them that were lost, and so may have had matches that were not archived.
+    /// The retired cells that have held the objects of the inherited cell `owner`, beginning with itself.
+    fn former_holders(&self, owner: CellId) -> Vec<CellId> {
+        vec![owner]
+    }
+
+    /// The inherited cells that were lost, and so may have had matches that were not archived.
     fn inherited_losses(&self) -> Vec<CellId> {
         Vec::new()
     }

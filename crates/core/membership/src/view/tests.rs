@@ -171,3 +171,19 @@ fn neither_a_hosts_call_nor_a_saved_copy_shows_which_cells_there_are() {
     starting.merge_record(CellRecord::default());
     assert!(!starting.knows_cells());
 }
+
+#[test]
+fn a_retired_cells_matches_have_been_held_by_each_cell_in_its_line_of_heirs() {
+    let mut ours = view(1, "a");
+    for (cell, heir) in [(1, 0), (2, 1), (3, 0)] {
+        let (identity, heir) = (ours.identity_of(CellId(cell), None), Some(CellId(heir)));
+        assert!(ours.merge_record(CellRecord {
+            identity,
+            retired: true,
+            heir,
+            ..CellRecord::default()
+        }));
+    }
+    assert_eq!(ours.former_holders(CellId(2)), [2, 1].map(CellId));
+    assert_eq!(ours.former_holders(CellId(3)), [CellId(3)]);
+}

@@ -15,8 +15,8 @@ impl Archive {
         Ok(recorded.into_iter().fold(self.retention, longer))
     }
 
-    /// The retention of the replays of `owner`, which is this cell or one that it has inherited. It fails if they
-    /// are kept for ever.
+    /// The retention of the replays of `owner`, which is this cell or one that it has inherited. It is the longest
+    /// of any cell that has held them, and fails if that is for ever.
     pub(crate) async fn retention_of(&self, cell: &impl Cell, owner: CellId) -> Result<Duration> {
         let own = self.store.check_ins(self.store.cell).await?;
         let mut retentions = of_members(&own);
@@ -29,9 +29,11 @@ impl Archive {
             retentions.extend(self.identity.retention_told_by(host).map(|it| (host, it)));
         }
         if owner != self.store.cell {
-            let retired = of_members(&self.store.check_ins(owner).await?);
-            ensure!(!retired.is_empty(), "cell {owner} has recorded no retention");
-            retentions.extend(retired);
+            for holder in cell.former_holders(owner) {
+                let retired = of_members(&self.store.check_ins(holder).await?);
+                ensure!(!retired.is_empty(), "cell {holder} has recorded no retention");
+                retentions.extend(retired);
+            }
         }
         self.store.ensure_in_place().await?;
         retentions.into_iter().try_fold(Duration::ZERO, |longest, (host, retention)| {

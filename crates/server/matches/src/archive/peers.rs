@@ -70,6 +70,10 @@ impl Cell for Matches {
         self.membership.view().inherited_cells()
     }
 
+    fn former_holders(&self, owner: CellId) -> Vec<CellId> {
+        self.membership.view().former_holders(owner)
+    }
+
     fn inherited_losses(&self) -> Vec<CellId> {
         let view = self.membership.view();
         view.inherited_cells().into_iter().filter(|&it| view.is_lost(it)).collect()
