@@ -55,6 +55,8 @@ struct State {
     heads: Heads,
     /// The streams that have been listed since their writers left them, and so need not be listed again.
     finished: BTreeSet<Stream>,
+    /// What the last listing showed of imports, which add to finished streams too.
+    imports: u64,
     /// The cells whose streams have all been listed once.
     looked_at: Vec<CellId>,
 }
@@ -81,6 +83,11 @@ impl Knowledge {
 
     pub fn stream(&self) -> u64 {
         self.state().stream
+    }
+
+    /// A number that changes when a look finds that there has been an import.
+    pub fn imports(&self) -> u64 {
+        self.state().imports
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -257,7 +264,11 @@ impl Archive {
         // A host of format 3 writes batches without checking in.
         let do_all_check_in = cell.format() >= Format(4);
         // In this order, a listed stream that no check-in names has been left for good.
-        let streams = self.store.streams_of(&cells).await?;
+        let feeds = self.store.feeds_of(&cells).await?;
+        let (streams, imports) = (feeds.streams, feeds.imports);
+        if imports != self.feed.imports() {
+            self.feed.doubt();
+        }
         // A lost cell may only be cut off, and its hosts then go on archiving.
         let writers = [vec![own], cell.inherited_losses()].concat();
         let check_ins =
@@ -283,7 +294,7 @@ impl Archive {
             let mut state = self.feed.state();
             ensure!(state.moves == moves, HAS_MOVED);
             state.heads.0.retain(|stream, head| gone.get(stream) != Some(head));
-            (state.finished, state.looked_at) = (finished, cells);
+            (state.finished, state.looked_at, state.imports) = (finished, cells, imports);
         }
         self.merge_heads(heads.0);
         Ok(())

@@ -76,10 +76,10 @@ pub async fn import(
                 report(outcome);
             }
         }
-        // Without its manifest, a cell's search index is made again, and so has the imported matches.
+        // The note has the hosts list the whole feed again, and compare the search index with the store.
         for cell in &files.cells {
-            let manifest = format!("{}/{cell}/{}", layout::INDEX, layout::MANIFEST);
-            unless_missing(bucket.objects.delete(&manifest.into()).await)?;
+            let note = format!("{FEED}/{cell}/{}{}", crate::random(), layout::IMPORT_NOTE);
+            bucket.replace(&note.into(), "".into()).await?;
         }
         anyhow::Ok(())
     };

@@ -60,7 +60,7 @@ struct Manifest {
     cursor: Positions,
     /// When it was last compared with the store and had every status.
     compared_unix_s: u64,
-    /// The retired cells that the archive had then, and how often it had moved.
+    /// The retired cells that the archive had then, and a number that each of its moves and imports changes.
     compared_with: (Vec<CellId>, u64),
 }
 

@@ -9,6 +9,7 @@
 //! replays/<cell>/<group>/cut-off/<match>.<turns>.cut    a replay of the turns that a cut-off kept
 //! replays/<cell>/<group>/cut-off/<match>.<turns>.json   the status that goes with it
 //! feed/<cell>/<stream>/<shelf>/<number>.json   a batch of the feed, or in stream 0 a reader's bookmark
+//! feed/<cell>/<number>.import                  says that an import has added to the cell's objects
 //! live/<cell>/<group>/<list>.<segment>.piece   part of the group's live copy
 //! index/<cell>/                                the search index
 //! expiry/<section>/<cell>/                     which objects expire on which day
@@ -33,6 +34,8 @@ pub const REPLAYS: &str = "replays";
 pub const FORKS: &str = "forks";
 pub const CUT_OFFS: &str = "cut-off";
 pub const FEED: &str = "feed";
+/// How the name ends of the note that an import leaves beside a cell's streams.
+pub const IMPORT_NOTE: &str = ".import";
 pub const INDEX: &str = "index";
 /// The file of a cell's index that lists the others.
 pub const MANIFEST: &str = "manifest";

@@ -88,7 +88,7 @@ async fn a_long_download_succeeds_and_many_streams_are_listed_in_time() {
     let store = Store::open(location, Faults::none()).unwrap();
 
     let began = Instant::now();
-    let listed = store.streams_of(&[CellId(0)]).await.unwrap().into_iter().collect();
+    let listed = store.feeds_of(&[CellId(0)]).await.unwrap().streams.into_iter().collect();
     let listed = store.next_batches(listed, &BTreeMap::new(), 1).await.unwrap();
     let listed = listed.iter().filter(|(_, batches)| batches.is_some()).count() as u64;
     let (took, replay) = (began.elapsed(), store.get(Name::Replay(MatchId::default())).await);

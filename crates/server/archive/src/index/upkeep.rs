@@ -9,7 +9,7 @@ use crate::{Archive, Cell, PAGE_EVENTS, Result};
 use futures_util::future::try_join_all;
 use ironfield_core_search::{IndexFile, Tail};
 use ironfield_protocol::api::FeedEvent;
-use ironfield_protocol::frame;
+use ironfield_protocol::{CellId, frame};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -112,6 +112,10 @@ impl Archive {
             upkeep.followed_unix_s = file.and_then(|it| frame::decode(&it).ok()).unwrap_or(0);
             (self.index.state().manifest, upkeep.is_loaded) = (manifest, true);
         }
+        // Only a look at the feed tells of imports.
+        if !self.has_looked_at(&[self.store.cell]) {
+            self.look_at_feed().await?;
+        }
         let before = self.index_size();
         let has_compared =
             self.is_comparison_due(cell, upkeep) && Instant::now() >= upkeep.compare_from;
@@ -159,8 +163,14 @@ impl Archive {
         (manifest.files.len(), manifest.tail.bytes.len())
     }
 
+    /// It changes when statuses may have come in some other way than through the feed: with a retired cell, a move of the
+    /// archive or an import.
+    fn sources(&self, cell: &impl Cell) -> (Vec<CellId>, u64) {
+        (cell.inherited(), self.identity.moves() ^ self.feed.imports())
+    }
+
     fn is_comparison_due(&self, cell: &impl Cell, upkeep: &Upkeep) -> bool {
-        let (now, present) = (self.latest_unix_s(), (cell.inherited(), self.identity.moves()));
+        let (now, present) = (self.latest_unix_s(), self.sources(cell));
         let is_behind = self.whole_at(upkeep).abs_diff(now) > BEHIND_S_MAX;
         let state = self.index.state();
         let Manifest { files, compared_unix_s, compared_with, .. } = &state.manifest;
@@ -172,7 +182,7 @@ impl Archive {
     }
 
     async fn try_comparison(&self, cell: &impl Cell, upkeep: &mut Upkeep) {
-        let begun = (self.latest_unix_s(), (cell.inherited(), self.identity.moves()));
+        let begun = (self.latest_unix_s(), self.sources(cell));
         {
             let mut state = self.index.state();
             (state.is_doubted, state.is_whole, state.manifest.compared_unix_s) = (false, false, 0);

@@ -2,7 +2,7 @@
 
 use super::Store;
 use crate::bookmarks::BOOKMARKS;
-use crate::layout::{self, BATCHES_PER_SHELF, FEED, Partition};
+use crate::layout::{self, BATCHES_PER_SHELF, FEED, IMPORT_NOTE, Partition};
 use crate::saved_heads::HeadsFile;
 use crate::{Name, Result, checksum, streaming};
 use futures_util::future::try_join_all;
@@ -20,6 +20,14 @@ const LISTING_TIME: Duration = Duration::from_secs(10);
 
 /// Streams, each with the next few of its batches. Those are `None` if time ran out.
 type NextBatches = Vec<(Stream, Option<Vec<u64>>)>;
+
+#[derive(Default)]
+pub struct Feeds {
+    /// The streams that hold events.
+    pub streams: BTreeSet<Stream>,
+    /// A number that every import changes. It is 0 once their notes have expired.
+    pub imports: u64,
+}
 
 impl Store {
     /// The numbers of a stream's batches from `from` on: at least `enough` of them, or all.
@@ -44,14 +52,18 @@ impl Store {
         Ok(numbers)
     }
 
-    /// The streams of these cells that hold events.
-    pub async fn streams_of(&self, cells: &[CellId]) -> Result<BTreeSet<Stream>> {
-        let mut streams = BTreeSet::new();
+    /// Lists the top of these cells' feeds.
+    pub async fn feeds_of(&self, cells: &[CellId]) -> Result<Feeds> {
+        let mut feeds = Feeds::default();
         for &cell in cells {
-            let numbers = self.numbers_in(format!("{FEED}/{cell}"), "").await?;
-            streams.extend(numbers.into_iter().filter(|&it| it != BOOKMARKS).map(|it| (it, cell)));
+            for name in self.entries(format!("{FEED}/{cell}")).await? {
+                let stream = name.parse().ok().filter(|&it| it != BOOKMARKS);
+                feeds.streams.extend(stream.map(|it| (it, cell)));
+                let import = name.strip_suffix(IMPORT_NOTE).and_then(|it| it.parse().ok());
+                feeds.imports ^= import.unwrap_or(0_u64);
+            }
         }
-        Ok(streams)
+        Ok(feeds)
     }
 
     /// Each of these streams, from its place in `cursor` on.

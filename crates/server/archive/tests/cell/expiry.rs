@@ -70,6 +70,21 @@ async fn an_heir_keeps_each_retired_cells_replays_by_that_cells_retention_or_els
 
 const DAY_S: u64 = 24 * 3600;
 
+#[tokio::test]
+async fn a_second_heir_keeps_replays_for_as_long_as_the_first_would_have() {
+    let site = Site::new().await;
+    site.plant(&format!("cells/1/hosts/1.1.1.77.{}", 365 * DAY_S * 1000), "");
+    site.plant(&format!("cells/2/hosts/2.1.2.78.{}", 30 * DAY_S * 1000), "");
+    let [young, old] = [364, 366].map(|days| plant_old(&site, 2, &days.to_string(), days));
+    site.run_keeping([BRIEFLY; 3], async |cell| {
+        *cell.inherited.lock().unwrap() = vec![CellId(1), CellId(2)];
+        until("the older has expired", async || !old.exists()).await;
+        site.await_sweep().await;
+        assert!(young.exists(), "it went by the first and the last cell alone");
+    })
+    .await;
+}
+
 fn days_ago(days: u64) -> u64 {
     UNIX_EPOCH.elapsed().unwrap().as_secs() - days * DAY_S
 }
@@ -194,7 +209,7 @@ async fn a_store_that_takes_no_horizon_loses_its_old_replays_and_keeps_their_res
 }
 
 /// The number of matches that a whole search of the index finds.
-async fn found(host: &Host<'_>) -> usize {
+pub async fn found(host: &Host<'_>) -> usize {
     let mut count = 0;
     until("a search is whole", async || {
         let searched = host.archive().search(host, Filter::default(), 100).await;

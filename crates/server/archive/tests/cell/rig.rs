@@ -53,6 +53,11 @@ impl Site {
         Store::open(location, Faults::none()).unwrap()
     }
 
+    /// Imports this folder, as `ironfield archive import` does.
+    pub async fn import(&self, folder: PathBuf) {
+        import::import(&[folder], &self.url, Some(&self.keys), drop).await.unwrap();
+    }
+
     pub fn data(&self, host: usize) -> PathBuf {
         self.root.path().join(format!("data-{host}"))
     }
@@ -234,6 +239,11 @@ impl ironfield_server_archive::Cell for Host<'_> {
 
     fn inherited(&self) -> Vec<CellId> {
         self.cell.inherited.lock().unwrap().clone()
+    }
+
+    /// Each inherited cell was retired into the one before it.
+    fn former_holders(&self, owner: CellId) -> Vec<CellId> {
+        self.inherited().into_iter().rev().skip_while(|&it| it != owner).collect()
     }
 
     async fn probe(&self, host: NodeId, probe: Probe) -> Result<ProbeAnswer> {

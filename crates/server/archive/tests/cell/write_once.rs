@@ -74,7 +74,7 @@ async fn a_file_with_another_objects_contents_is_damaged() {
         host.add(9).await.unwrap();
         host.offer(other(1)).await.unwrap();
         let store = host.archive().store();
-        let (stream, _) = store.streams_of(&[CellId(0)]).await.unwrap().pop_first().unwrap();
+        let (stream, _) = store.feeds_of(&[CellId(0)]).await.unwrap().streams.pop_first().unwrap();
         let batch = |number| site.object(format!("feed/0/{stream}/0/{number}.json"));
         let of_another = |it| site.file(it).with_file_name(format!("{another}.{it}"));
         let first = Name::Batch { stream, number: 0 };

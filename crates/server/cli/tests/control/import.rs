@@ -39,9 +39,15 @@ fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     disk::files(folder).into_iter().map(read).collect()
 }
 
+/// Whether this is what an import leaves for the hosts that are running.
+fn is_note(path: &Path) -> bool {
+    path.starts_with("feed") && path.extension().is_some_and(|it| it == "import")
+}
+
 fn objects(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let mut files = contents(folder);
     files.retain(|path, _| path.starts_with("replays") || path.starts_with("feed"));
+    files.retain(|path, _| !is_note(path));
     files
 }
 
@@ -71,6 +77,7 @@ fn folders_of_every_release_are_merged_though_each_has_missing_and_damaged_copie
         assert!(objects(&lab.store.objects()) == whole, "{fixture}");
         let mut others = contents(&lab.store.objects());
         others.retain(|path, _| !whole.contains_key(path));
+        assert_eq!(others.extract_if(.., |path, _| is_note(path)).count(), 1);
         let foundings = before[0].keys().filter(|it| it.starts_with("cells/0/foundings"));
         assert!(others.keys().eq(foundings), "{others:?}");
 
