@@ -209,7 +209,7 @@ async fn a_store_that_takes_no_horizon_loses_its_old_replays_and_keeps_their_res
 }
 
 /// The number of matches that a whole search of the index finds.
-pub async fn found(host: &Host<'_>) -> usize {
+async fn found(host: &Host<'_>) -> usize {
     let mut count = 0;
     until("a search is whole", async || {
         let searched = host.archive().search(host, Filter::default(), 100).await;

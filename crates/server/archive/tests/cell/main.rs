@@ -4,7 +4,6 @@ mod attachments;
 mod cut_offs;
 mod expiry;
 mod feed;
-mod imports;
 mod restores;
 mod rig;
 mod write_once;

@@ -53,11 +53,6 @@ impl Site {
         Store::open(location, Faults::none()).unwrap()
     }
 
-    /// Imports this folder, as `ironfield archive import` does.
-    pub async fn import(&self, folder: PathBuf) {
-        import::import(&[folder], &self.url, Some(&self.keys), drop).await.unwrap();
-    }
-
     pub fn data(&self, host: usize) -> PathBuf {
         self.root.path().join(format!("data-{host}"))
     }

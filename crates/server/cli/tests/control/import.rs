@@ -1,6 +1,10 @@
 //! `ironfield archive import`, on the folders that earlier releases wrote.
 
-use crate::lab::{BINARY, Lab, root, text};
+use crate::archive::{HASTY, follow, result_of};
+use crate::archive_faults::archive_a_match;
+use crate::feed_gaps::catch_up;
+use crate::lab::{BINARY, Lab, root, text, until};
+use crate::search::labels;
 use ironfield_loadtest::cluster::disk;
 use std::collections::BTreeMap;
 use std::fs;
@@ -116,6 +120,39 @@ fn an_import_names_what_it_cannot_settle_and_replaces_nothing() {
 
     flip_a_bit(&lab.store.objects().join(replay));
     assert_says(&FOLDERS[2..], replay, "is damaged in the store");
+}
+
+#[test]
+fn a_second_import_reaches_the_feed_and_the_searches_of_a_running_cell() {
+    let old = Lab::new(false).with_cell(HASTY);
+    let export = |section: &str| contents(&old.store.objects().join(section));
+    // With more matches than hosts, some stream has a second batch.
+    let ids = ["a", "b", "c", "d"].map(|label| archive_a_match(&old, label));
+    let feed = export("feed");
+    // No batch names this one, as if that had expired.
+    archive_a_match(&old, "e");
+    let replays = export("replays");
+    drop(old);
+
+    let lab = Lab::new(false).with_cell(HASTY);
+    let api = lab.api(1);
+    let add = |section: &str, files: &BTreeMap<PathBuf, Vec<u8>>, ending: &str| {
+        for (key, bytes) in files.iter().filter(|it| it.0.to_string_lossy().ends_with(ending)) {
+            let path = lab.path("folder").join(section).join(key);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, bytes).unwrap();
+        }
+        let (status, said) = import(&lab, &["folder"]);
+        assert_eq!(status, 0, "{said}");
+    };
+    add("feed", &feed, "/0.json");
+    until("the feed has an end", || catch_up(&lab, String::new()));
+    assert!(labels(&api, "").len() < ids.len());
+
+    add("feed", &feed, "");
+    add("replays", &replays, "");
+    ids.into_iter().for_each(|id| drop(follow(&api, &mut String::new(), result_of(id))));
+    assert_eq!(labels(&api, "").len(), 5);
 }
 
 #[test]
