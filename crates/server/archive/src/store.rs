@@ -6,6 +6,7 @@ mod horizon;
 mod ids;
 mod index;
 mod live;
+mod mark;
 mod marks;
 mod shared_check;
 mod tokens;
@@ -14,7 +15,8 @@ mod writes;
 
 pub(crate) use check_ins::{CheckIn, Run};
 pub(crate) use horizon::Horizon;
-pub(crate) use marks::{Anchor, Standing};
+pub(crate) use mark::Mark;
+pub(crate) use marks::{Anchor, Standing, WRITES_LOOKED_FOR};
 
 use crate::bucket::{Bucket, Clients, Objects, Uploads, unless_missing};
 use crate::layout::{self, Partition};
@@ -48,6 +50,8 @@ pub struct Store {
     pub(crate) place: String,
     pub(crate) proof: marks::Proof,
     record_access: Mutex<witness::Access>,
+    /// The path of the version of this host's record that it stored last, if it has left no other behind.
+    record_version: Mutex<Option<String>>,
     pub(crate) cell: CellId,
     pub(crate) host: NodeId,
     scratch: PathBuf,
@@ -82,6 +86,7 @@ impl Store {
             place: archive.trim_end_matches('/').into(),
             proof: Default::default(),
             record_access: Mutex::default(),
+            record_version: Mutex::default(),
             cell,
             host,
             scratch,

@@ -3,7 +3,7 @@
 //! There are no timers. A seat either returns while the room is held, or stays away for good.
 
 use crate::state::{Body, Entry, Id, Log, Process, Role, SEATS, State, turns};
-use crate::{Rule, Spec, require};
+use crate::{Rule, Shortcut, Spec, require};
 
 /// What a log says of the match.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,12 +30,28 @@ fn differ(one: &[Entry], other: &[Entry]) -> bool {
     one.iter().zip(other).any(|(ours, theirs)| ours != theirs)
 }
 
+impl Process {
+    /// Whether a hold is called for that its log lacks.
+    pub(crate) fn owes_a_hold(&self) -> bool {
+        let hold_from = self.disk.caveats.hold_from;
+        let is_hold = |it: &Entry| matches!(it.body, Body::Hold { .. }) && it.term >= hold_from;
+        hold_from > 0 && !self.disk.log.entries.iter().any(is_hold)
+    }
+
+    /// Whether it has committed entries of a leader that stalled, and no hold yet. It then serves nothing.
+    fn awaits_a_hold(&self) -> bool {
+        let (log, hold_from) = (&self.disk.log, self.disk.caveats.hold_from);
+        let mut later =
+            log.entries[..log.commit].iter().filter(|it| it.term >= hold_from).peekable();
+        hold_from > 0 && later.peek().is_some() && later.all(|it| it.body == Body::Empty)
+    }
+}
+
 impl Spec {
     /// The entry with which a leader opens its term, if that is not a turn.
     pub(crate) fn opening_entry(&self, me: &Process) -> Option<Body> {
-        let (log, hold_from) = (&me.disk.log, me.disk.caveats.hold_from);
-        let is_hold = |it: &Entry| matches!(it.body, Body::Hold { .. }) && it.term >= hold_from;
-        if hold_from > 0 && !log.entries.iter().any(is_hold) {
+        let log = &me.disk.log;
+        if me.owes_a_hold() {
             return Some(Body::Hold { known: log.commit as u8 });
         }
         (!self.may_close_a_turn(log)).then_some(Body::Empty)
@@ -62,7 +78,8 @@ impl Spec {
     pub(crate) fn deliver(&self, state: &State, id: Id, seat: u8) -> Option<State> {
         let me = state.get(id)?;
         let served = self.served(&me.disk.log);
-        require(me.is_active() && served.len() > state.seats[usize::from(seat)].len())?;
+        require(me.is_active() && !me.awaits_a_hold())?;
+        require(served.len() > state.seats[usize::from(seat)].len())?;
         let mut next = state.clone();
         next.seats[usize::from(seat)] = served;
         Some(next)
@@ -73,13 +90,14 @@ impl Spec {
         let (log, seat) = (held_log(state.get(id)?)?, usize::from(seat));
         let (had, logged) = (&state.seats[seat], turns(&log.entries));
         let (claim, end) = (had.len(), logged.len());
-        if claim > end && self.keeps(Rule::SeatThatIsAheadCutsOff)
+        let is_believed = !self.takes(Shortcut::ClaimNeedsProof(seat as u8));
+        if claim > end && is_believed && self.keeps(Rule::SeatThatIsAheadCutsOff)
             || claim <= end && differ(had, &logged) && self.keeps(Rule::SeatNamesItsLink)
         {
             return Some(decide(state, id, Body::CutOff));
         }
         let mut next = state.clone();
-        next.edit(id).confirms[seat] = Some(claim >= end);
+        next.edit(id).confirms[seat] = Some(claim >= end && is_believed);
         Some(next)
     }
 
@@ -94,7 +112,9 @@ impl Spec {
         };
         let has_waited = self.scenario.returning?.iter().all(has_attached);
         require(has_waited || is_confirmed && !self.keeps(Rule::HoldAwaitsTheOtherSeats))?;
-        let plays_on = is_confirmed || !me.confirms.contains(&None);
+        let plays_on = is_confirmed
+            || !me.confirms.contains(&None)
+            || self.takes(Shortcut::MarksConfirmTheLog);
         Some(decide(state, id, if plays_on { Body::PlayOn } else { Body::CutOff }))
     }
 
@@ -102,7 +122,7 @@ impl Spec {
     pub(crate) fn has_two_histories(&self, state: &State) -> bool {
         let told = || state.seats.iter().chain(&state.archived);
         let is_untold = |history: &Vec<Entry>| told().any(|it| differ(it, history));
-        let replicas = state.processes.iter().filter(|it| it.is_active());
+        let replicas = state.processes.iter().filter(|it| it.is_active() && !it.awaits_a_hold());
         told().any(|it| !it.is_empty())
             && (told().any(is_untold)
                 || replicas.into_iter().any(|it| is_untold(&self.served(&it.disk.log))))

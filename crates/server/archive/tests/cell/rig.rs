@@ -17,6 +17,7 @@ use std::io::Read;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 use tokio::time::Instant;
 
@@ -59,12 +60,26 @@ impl Site {
 
     /// Hosts with these retentions, which answer calls and do no work of their own.
     pub fn idle(&self, retentions: [Option<Duration>; 3]) -> Cell<'_> {
+        self.idle_with(retentions, |host| self.open_store(host))
+    }
+
+    pub fn idle_with(
+        &self,
+        retentions: [Option<Duration>; 3],
+        open: impl Fn(usize) -> Store,
+    ) -> Cell<'_> {
         let archives = std::array::from_fn(|host| {
             fs::create_dir_all(self.data(host)).unwrap();
             let home = Home { cluster: "c1".into(), data: self.data(host), reserve_bytes: 0 };
-            Archive::new(self.open_store(host), home, retentions[host])
+            Archive::new(open(host), home, retentions[host])
         });
-        Cell { site: self, archives, apart: Mutex::default(), inherited: Mutex::default() }
+        Cell {
+            site: self,
+            awaits_listing: false.into(),
+            archives,
+            apart: Mutex::default(),
+            inherited: Mutex::default(),
+        }
     }
 
     /// Starts the hosts, and runs `story` once they all use the store.
@@ -132,6 +147,7 @@ impl Site {
 
 pub struct Cell<'a> {
     pub site: &'a Site,
+    pub awaits_listing: AtomicBool,
     archives: [Archive; 3],
     /// The hosts on one side of a partition. Both sides reach the store.
     pub apart: Mutex<BTreeSet<usize>>,
@@ -166,7 +182,10 @@ impl Cell<'_> {
         let order = async || {
             let (as_of, is_awaited) = host.archive().pending_move(&host, &all).await.unwrap();
             assert!(is_awaited, "no host waits for the order");
-            host.archive().accept_move(&host, &all, as_of).await.is_ok()
+            let Ok(order) = host.archive().check_move(&host, &all, as_of).await else {
+                return false;
+            };
+            host.archive().accept_move(&host, &all, order).await.is_ok()
         };
         until("the order is carried out", order).await;
         until("the cell is well", async || self.is_well()).await;
@@ -228,12 +247,21 @@ impl ironfield_server_archive::Cell for Host<'_> {
         true
     }
 
+    fn awaits_listing(&self) -> bool {
+        self.cell.awaits_listing.load(Ordering::Relaxed)
+    }
+
     fn keepers(&self) -> Vec<Keeper> {
         (0..3).map(|id| Keeper::alone(NodeId(id))).collect()
     }
 
     fn inherited(&self) -> Vec<CellId> {
         self.cell.inherited.lock().unwrap().clone()
+    }
+
+    /// Each inherited cell was retired into the one before it.
+    fn former_holders(&self, owner: CellId) -> Vec<CellId> {
+        self.inherited().into_iter().rev().skip_while(|&it| it != owner).collect()
     }
 
     async fn probe(&self, host: NodeId, probe: Probe) -> Result<ProbeAnswer> {
