@@ -3,7 +3,7 @@
 //! It holds what the turns cannot say. They name no players, hold no outcomes, and stand still in a lobby or a pause.
 //! Drops and returns are in the turns alone, so no player can make the ledger grow by coming and going.
 
-use crate::{Exit, Outcome, Seat, TurnNumber, frame};
+use crate::{Exit, MatchResult, Outcome, Seat, TurnNumber, frame};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::collections::BTreeMap;
 
@@ -67,9 +67,18 @@ pub enum Transfer {
 }
 
 impl SeatChange {
+    /// Stands for an outcome that a replay had no room for.
+    pub const OMITTED_OUTCOME: SeatChange =
+        SeatChange::GaveOutcome(Outcome(Vec::new()), TurnNumber::MAX);
+
     /// Whether the entries that follow are about another occupant.
     pub fn is_arrival(&self) -> bool {
         matches!(self, SeatChange::Began { .. } | SeatChange::Passed { .. })
+    }
+
+    /// Whether it records a leaver's outcome.
+    pub fn is_outcome(&self) -> bool {
+        matches!(self, SeatChange::GaveOutcome(..))
     }
 
     /// Whether both are the same kind of change.
@@ -84,6 +93,46 @@ impl SeatChange {
             _ => None,
         }
     }
+}
+
+impl Ledger {
+    /// The ledger without the outcomes that the `result` has too, or without `all` of them.
+    pub(crate) fn abridged(&self, result: &MatchResult, all: bool) -> Ledger {
+        let mut ledger = self.clone();
+        for (&seat, entries) in &mut ledger.0 {
+            if let Some(entry) = last_outcome(entries)
+                && Some(&entry.change) == outcome_in(result, seat).as_ref()
+            {
+                entry.change = SeatChange::OMITTED_OUTCOME;
+            }
+            let others = entries.iter_mut().filter(|it| all && it.change.is_outcome());
+            others.for_each(|it| it.change = SeatChange::OMITTED_OUTCOME);
+        }
+        ledger
+    }
+
+    /// Puts back the outcomes that the `result` has.
+    pub(crate) fn completed(mut self, result: &MatchResult) -> Ledger {
+        for (&seat, entries) in &mut self.0 {
+            if let Some((entry, outcome)) = last_outcome(entries).zip(outcome_in(result, seat))
+                && entry.change == SeatChange::OMITTED_OUTCOME
+            {
+                entry.change = outcome;
+            }
+        }
+        self
+    }
+}
+
+/// The entry with the outcome of a seat's last occupant.
+fn last_outcome(entries: &mut [LedgerEntry]) -> Option<&mut LedgerEntry> {
+    let mut own = entries.iter_mut().rev().take_while(|it| !it.change.is_arrival());
+    own.find(|it| it.change.is_outcome())
+}
+
+fn outcome_in(result: &MatchResult, seat: Seat) -> Option<SeatChange> {
+    let said = result.seats.get(seat.index())?;
+    Some(SeatChange::GaveOutcome(said.outcome.clone()?, said.turns_at_outcome?))
 }
 
 impl Serialize for Ledger {

@@ -7,7 +7,7 @@ use crate::api::Relative;
 use crate::format::{OptionalSince, Since};
 use crate::ledger::{Ledger, LedgerEntry, SeatChange};
 use crate::limits::OUTCOME_BYTES_MAX;
-use crate::{MatchSpec, Occupant, Outcome, Seat, SeatSet, TurnNumber};
+use crate::{MatchSpec, Occupant, Outcome, Seat, SeatSet, TurnNumber, WonSnapshot};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -37,6 +37,10 @@ pub struct Registration {
     /// lacks it on every replica.
     #[serde(default, with = "OptionalSince::<4>")]
     pub ledger: Option<Ledger>,
+    /// The snapshots that the players of the recorded turns may have loaded. An entry of an earlier format lacks them on
+    /// every replica.
+    #[serde(default, with = "OptionalSince::<5>")]
+    pub recorded_snapshots: Vec<WonSnapshot>,
 }
 
 /// What a seat takes over from the match whose turns it begins with, and those turns do not say.

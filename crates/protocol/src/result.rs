@@ -66,7 +66,7 @@ pub struct Remarks {
     /// For each occupant whose seat was reissued, that seat and how many turns the match had when it last
     /// was. Its hashes of those turns, since the seat was assigned, may be another player's.
     pub reissued_at: Vec<(Seat, TurnNumber)>,
-    /// Once the match has ended, the snapshots that a player may have loaded on others' word alone.
+    /// The snapshots that a player may have loaded on others' word alone. Before format 5, only an ended match lists them.
     #[serde(with = "crate::occupant::added")]
     #[cfg_attr(feature = "internal", schemars(with = "Vec<WonSnapshot>"))]
     pub snapshots: Vec<WonSnapshot>,
@@ -74,6 +74,10 @@ pub struct Remarks {
     #[cfg_attr(feature = "internal", serde(with = "crate::format::OptionalSince::<4>"))]
     #[cfg_attr(feature = "internal", schemars(with = "Option<Box<crate::UnlistedSnapshots>>"))]
     pub unlisted: Option<Box<crate::UnlistedSnapshots>>,
+    /// In a match that began with another's turns, the snapshots that the other's players may have loaded.
+    #[cfg_attr(feature = "internal", serde(with = "crate::format::OptionalSince::<5>"))]
+    #[cfg_attr(feature = "internal", schemars(with = "Vec<WonSnapshot>"))]
+    pub recorded_snapshots: Vec<WonSnapshot>,
 }
 
 /// A snapshot that has won its vote.

@@ -9,7 +9,9 @@ use ironfield_protocol::format::Format;
 use ironfield_protocol::ledger::{Ledger, LedgerEntry, SeatChange, Transfer};
 use ironfield_protocol::registration::{InheritedSeat, Registration};
 use ironfield_protocol::turn::{EndReason, Event, Turn};
-use ironfield_protocol::{Exit, MatchResult, MatchSpec, PassGeneration, Seat, SeatSet, TurnNumber};
+use ironfield_protocol::{
+    Exit, MatchResult, MatchSpec, PassGeneration, Remarks, Seat, SeatSet, TurnNumber, WonSnapshot,
+};
 use std::collections::BTreeMap;
 
 /// Why a match cannot go on from those turns with those players.
@@ -23,7 +25,21 @@ pub enum HeritageError {
         "the match does not say who had seat {0} before turn {1}: ask for more `turns` than that, or fork the match that played them"
     )]
     UnknownPlayer(Seat, TurnNumber),
+    /// Only a list of players can say that a seat is open.
+    #[error(
+        "`players` cannot be [], since seat {0} is open: give an id for each player, and null for that seat"
+    )]
+    OpenSeat(Seat),
+    /// The ledger has come through a replay that had no room for all of it.
+    #[error(
+        "the replay had no room for the outcome with which seat {0} had left: ask for other `turns`, or fork the match that played them"
+    )]
+    UnknownOutcome(Seat),
 }
+
+/// The most snapshots of its recorded turns that a match is told of. It gets the oldest, since a forgery excuses all who
+/// leave after it.
+const RECORDED_SNAPSHOTS_MAX: usize = 512;
 
 /// Reads all the turns of a match, of which a new one is to have the first.
 pub struct LogReader {
@@ -70,23 +86,38 @@ impl LogReader {
         Ok(self.cut.is_none())
     }
 
+    /// Whether the new match would be ended at once, if its turns took these `bytes` and its limit were `bytes_max`.
+    pub fn is_overfull(&self, bytes: u64, bytes_max: u64) -> bool {
+        self.room.state.overgrowth(bytes, bytes_max, self.room.spec().seats).must_end
+    }
+
     /// The seats as they were at the cut. A match that has no ledger is known by its result so far, and by its status if
     /// there is one.
     pub fn finish(
         self,
         ledger: Option<&Ledger>,
         result: &MatchResult,
+        remarks: &Remarks,
         status: Option<&RoomStatus>,
     ) -> Heritage {
         let state = &self.room.state;
         let cut = self.cut.unwrap_or(Cut::after_all(state.turns));
+        let seats = SeatSet::all(self.room.spec().seats);
+        let snapshots = remarks.recorded_snapshots.iter().chain(&remarks.snapshots);
+        let snapshots = snapshots.filter(|it| it.turn < state.turns);
+        let mut snapshots =
+            Vec::from_iter(snapshots.map(|&it| WonSnapshot { seats: it.seats & seats, ..it }));
+        snapshots.sort_by_key(|it| it.turn);
+        snapshots.dedup_by_key(|it| (it.turn, it.hash, it.digest));
+        snapshots.truncate(RECORDED_SNAPSHOTS_MAX);
         let mut heritage = Heritage {
+            snapshots,
             turns: state.turns,
             left: state.roster.left,
             is_named: true,
             ..Heritage::default()
         };
-        for seat in SeatSet::all(self.room.spec().seats).iter() {
+        for seat in seats.iter() {
             let converted = || {
                 let said = result.seats.get(seat.index()).cloned().unwrap_or_default();
                 let is_going = said.removed || status.is_some_and(|it| is_departing(it, seat));
@@ -278,6 +309,10 @@ pub struct Heritage {
     left: SeatSet,
     /// The seats whose player is not known, and the turn from which one is.
     unknown: BTreeMap<Seat, TurnNumber>,
+    /// The snapshots that the players of those turns may have loaded.
+    snapshots: Vec<WonSnapshot>,
+    /// Whether the new match is to name nobody.
+    is_anonymous: bool,
 }
 
 impl Heritage {
@@ -290,6 +325,13 @@ impl Heritage {
         }
     }
 
+    /// Has the new match name no player, and list no former one.
+    pub fn name_nobody(&mut self) -> Result<(), HeritageError> {
+        self.is_anonymous = true;
+        let open = SeatSet::all(u8::MAX).iter().zip(&self.seats).find(|(_, it)| it.is_open);
+        open.map_or(Ok(()), |(seat, _)| Err(HeritageError::OpenSeat(seat)))
+    }
+
     /// Completes a registration that has its players.
     pub fn pass_on(&self, registration: &mut Registration) -> Result<(), HeritageError> {
         let mut all = Ledger::default();
@@ -298,7 +340,9 @@ impl Heritage {
                 Some(id) => {
                     self.recast(seat, Some(id).filter(|it| !it.is_empty()), id.is_empty())?
                 }
-                None if self.is_named || place.is_open => anonymous(&place.entries),
+                None if self.is_anonymous || self.is_named || place.is_open => {
+                    anonymous(&place.entries)
+                }
                 None => self.recast(seat, place.player.as_ref(), false)?,
             };
             all.0.insert(seat, entries);
@@ -306,6 +350,11 @@ impl Heritage {
         ledger::trim(&mut all);
         for (&seat, entries) in &all.0 {
             let state = SeatState::after(entries);
+            let outcome =
+                state.outcome.clone().map(|(it, turns)| SeatChange::GaveOutcome(it, turns));
+            if outcome == Some(SeatChange::OMITTED_OUTCOME) {
+                return Err(HeritageError::UnknownOutcome(seat));
+            }
             if state.is_removed {
                 registration.removed.insert(seat);
             }
@@ -324,6 +373,7 @@ impl Heritage {
             }
         }
         registration.ledger = Some(all);
+        registration.recorded_snapshots = self.snapshots.clone();
         Ok(())
     }
 

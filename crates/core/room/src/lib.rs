@@ -22,6 +22,7 @@ mod players;
 mod postmortems;
 mod progress;
 mod record;
+mod recording;
 mod report_index;
 mod report_log;
 mod results;

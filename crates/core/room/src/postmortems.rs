@@ -33,7 +33,7 @@ pub enum EvidenceKind {
 pub(crate) struct Postmortems {
     pub all: Vec<Postmortem>,
     /// The seats that a postmortem has pointed at. Only another seat opens a new one, so a liar uses up just one.
-    suspects: SeatSet,
+    pub suspects: SeatSet,
     pub archived: Vec<EvidenceId>,
     /// The seats that were in a flag's minority, and so may have taken the majority's world for their own.
     pub outvoted: SeatSet,

@@ -21,7 +21,8 @@ pub(crate) struct Results {
     pub reissued_at: BTreeMap<Seat, TurnNumber>,
     /// The seats that had finished when the match came to `Ending`.
     pub finished_in_play: SeatSet,
-    /// Whether the match ended in format 3 or later. An older one keeps the remarks and the agreement that it had.
+    /// Whether the match ended in format 3 or later, or has had a vote in format 5. An older one keeps the remarks and
+    /// the agreement that it had.
     pub shows_digests: bool,
     /// Whether a hash report could not be compared with all the others, so that a divergence may have no flag.
     pub has_unjudged_reports: bool,
@@ -94,23 +95,23 @@ impl MatchState {
         let mut reissued_at = self.seating.former_reissues.clone();
         reissued_at.extend(self.results.reissued_at.clone());
         let may_mislead = |won: &WonSnapshot| !self.possible_loaders(won, seats).is_empty();
-        let wins = (self.phase == Phase::Ended)
+        // The fork of a live or an aborted match needs them too.
+        let wins = (self.phase == Phase::Ended || self.results.shows_digests)
             .then(|| self.snapshot_votes.wins(self.results.shows_digests));
         let unlisted = wins.as_ref().and_then(|_| self.snapshot_votes.withdrawals.unlisted.clone());
         Remarks {
             reissued_at,
             unlisted,
+            recorded_snapshots: self.saves.recorded_snapshots.clone(),
             snapshots: wins.into_iter().flatten().filter(may_mislead).collect(),
         }
     }
 
     /// The seats whose present player has not vouched for a snapshot, and may have loaded it on others' word.
     pub fn possible_loaders(&self, won: &WonSnapshot, seats: u8) -> SeatSet {
-        let is_same_player = |seat: &Seat| {
-            !self.came_after(*seat, won.turn)
-                && self.results.reissued_at.get(seat) <= Some(&won.turn)
-        };
-        SeatSet::all(seats) - self.roster.open - won.seats.iter().filter(is_same_player).collect()
+        let reissued = self.results.reissued_at.iter().filter(|it| *it.1 > won.turn);
+        let replaced = self.seating.assigned_after(won.turn) | reissued.map(|it| *it.0).collect();
+        SeatSet::all(seats) - self.roster.open - (won.seats - replaced)
     }
 
     /// The seats whose player has had time to come and has never been in play, in a match that has started.

@@ -94,10 +94,11 @@ impl Room {
     }
 
     /// Records a new match's players and policy, and when it was created.
-    pub fn register(&mut self, registration: Registration, created_unix_s: Option<u64>) {
+    pub fn register(&mut self, mut registration: Registration, created_unix_s: Option<u64>) {
         self.state.results.created_unix_s = created_unix_s;
         self.state.policy = registration.policy;
         self.state.saves.parent = registration.parent;
+        self.state.saves.recorded_snapshots = std::mem::take(&mut registration.recorded_snapshots);
         self.state.roster = Roster::new(registration);
     }
 
@@ -124,8 +125,7 @@ impl Room {
     pub fn preload(&mut self, bytes: &[u8], format: Format) -> Result<(), PreloadError> {
         self.check_recorded(bytes)?;
         self.add_turn(bytes, format).map_err(|_| PreloadError::Malformed(self.state.turns))?;
-        // The starts and pauses in the log are history. They must not start this match.
-        self.state.phase = Phase::Loading;
+        self.state.follow_recorded_turn(format);
         // Its flags are about other players.
         self.divergences.clear();
         Ok(())
@@ -174,14 +174,7 @@ impl Room {
     /// Ends the loading of a recorded log. The match then waits for its players.
     pub fn finish_loading(&mut self) {
         if self.state.phase == Phase::Loading {
-            self.state.phase = Phase::Waiting;
-            for seat in SeatSet::all(self.spec.seats).iter() {
-                let first = PassGeneration::first_after(self.state.last_seq[seat]);
-                let revoked = u32::from(self.state.roster.removed.contains(seat));
-                self.state.officials.revoke_passes_below(seat, PassGeneration(first.0 + revoked));
-                self.state.saves.first_passes.extend(self.state.roster.ledger().map(|_| first));
-            }
-            self.state.inherit_seats();
+            self.state.begin_after_recording(self.spec.seats);
         }
     }
 

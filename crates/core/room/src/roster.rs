@@ -17,7 +17,7 @@ use crate::results::GivenOutcome;
 use crate::state::MatchState;
 use format_3::Summary;
 use ironfield_protocol::format::Format;
-use ironfield_protocol::ledger::{Ledger, SeatChange, Transfer};
+use ironfield_protocol::ledger::{Ledger, LedgerEntry, SeatChange, Transfer};
 use ironfield_protocol::registration::{InheritedSeat, Registration};
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{Exit, Occupant, Seat, SeatSet, TurnNumber};
@@ -101,6 +101,13 @@ impl Roster {
     /// The first turn in which the seat was its present player's, unless it has always been.
     pub fn occupied_from(&self, seat: Seat) -> Option<TurnNumber> {
         self.occupants(seat, false).last()?.from_turn
+    }
+
+    /// The seats that their present player took over when the match had so many `turns`.
+    pub fn taken_over_at(&self, turns: TurnNumber) -> SeatSet {
+        let arrival = |all: &[LedgerEntry]| ledger::last_arrival(all).map(|at| all[at].turn);
+        let seats = self.ledger.iter().flat_map(|it| &it.0);
+        seats.filter(|(_, all)| arrival(all) == Some(turns)).map(|(&seat, _)| seat).collect()
     }
 
     pub fn has_former_occupant(&self, seat: Seat) -> bool {

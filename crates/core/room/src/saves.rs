@@ -4,12 +4,13 @@
 //! so a fork takes over its backing too, and withdraws it by the same rules as its parent would have.
 
 use crate::Room;
+use crate::record::ReportEntry;
 use crate::state::MatchState;
 use crate::withdrawals::Backing;
 use ironfield_protocol::api::{ArchivedSnapshot, Relative};
 use ironfield_protocol::client::SnapshotClaim;
-use ironfield_protocol::format::Format;
-use ironfield_protocol::{Link, MatchSpec, PassGeneration, SeatSet, TurnNumber};
+use ironfield_protocol::format::{Format, Since};
+use ironfield_protocol::{Link, MatchSpec, PassGeneration, SeatSet, TurnNumber, WonSnapshot};
 use serde::{Deserialize, Serialize};
 
 /// The most archived snapshots that a match remembers.
@@ -26,6 +27,12 @@ pub(crate) struct Saves {
     pub dissent: Option<Box<(TurnNumber, SeatSet)>>,
     /// The generation of each seat's first pass, in a match that was given a ledger with its recorded turns.
     pub first_passes: Vec<PassGeneration>,
+    /// How many recorded turns it was given.
+    #[serde(default, with = "Since::<5>")]
+    pub recorded_turns: TurnNumber,
+    /// The snapshots that the players of those turns may have loaded.
+    #[serde(default, with = "Since::<5>")]
+    pub recorded_snapshots: Vec<WonSnapshot>,
 }
 
 impl Saves {
@@ -106,9 +113,11 @@ impl Room {
         }
         let restarted: SeatSet = self.state.new_games().into_keys().collect();
         let with_second_hand = |it: ArchivedSnapshot| {
-            let earlier =
-                self.state.snapshot_votes.wins(true).filter(|won| won.turn < it.claim.turn);
-            let first_hand = earlier.fold(it.backers, |seats, won| seats & (won.seats - restarted));
+            // The win of a snapshot that was taken over lists only the parent's first-hand backers.
+            let wins = self.state.snapshot_votes.wins(true).filter(|won| won.turn <= it.claim.turn);
+            let first_hand = wins.fold(it.backers, |seats, won| {
+                seats & if won.turn < it.claim.turn { won.seats - restarted } else { won.seats }
+            });
             ArchivedSnapshot { second_hand: it.backers - first_hand, ..it }
         };
         self.state.archived_snapshots().map(with_second_hand).collect()
@@ -124,6 +133,12 @@ impl Room {
             self.state.saves.note_archived(snapshot.claim, snapshot.link);
             let dissenters = Some(snapshot.dissenters).filter(|it| !it.is_empty());
             self.state.saves.dissent = dissenters.map(|it| Box::new((snapshot.claim.turn, it)));
+            // A hash that withdraws the snapshot is then flagged, as it would have been in the parent.
+            let (SnapshotClaim { turn, hash, .. }, spec) = (snapshot.claim, self.spec().clone());
+            for seat in backing.backers.iter().filter(|_| format >= Format(5)) {
+                let entry = ReportEntry::Report { turn, seat, hash };
+                self.report_log.append(entry, self.state.turns, &spec);
+            }
         }
     }
 

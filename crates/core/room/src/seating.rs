@@ -87,6 +87,10 @@ impl Seating {
         self.tenures.iter().filter(|(_, it)| it.due > Some(turn)).map(|(&seat, _)| seat).collect()
     }
 
+    pub fn assigned_after(&self, turn: TurnNumber) -> SeatSet {
+        self.tenures.iter().filter(|(_, it)| it.from > turn).map(|(&seat, _)| seat).collect()
+    }
+
     /// The first turn of the seat's present occupant, substitutes apart.
     pub fn held_from(&self, seat: Seat) -> TurnNumber {
         self.tenures.get(&seat).map_or(0, |it| it.from)
@@ -96,6 +100,13 @@ impl Seating {
     pub fn note_assigned(&mut self, seat: Seat, turn: TurnNumber) {
         if self.held_from(seat) < turn {
             self.tenures.insert(seat, Tenure { from: turn, ..Tenure::default() });
+        }
+    }
+
+    /// Notes that the seat's inputs so far, which take these `bytes`, were not its present player's.
+    pub fn excuse_input_bytes(&mut self, seat: Seat, bytes: u32) {
+        if bytes > 0 {
+            self.tenures.entry(seat).or_default().earlier_input_bytes = bytes;
         }
     }
 
@@ -192,7 +203,11 @@ impl MatchState {
             is_unflagged: is_format_3,
             from: self.turns,
             due: has_started.then_some(self.turns.saturating_add(grace)),
-            earlier_input_bytes: if has_started { self.input_bytes[seat] } else { 0 },
+            earlier_input_bytes: if has_started || format >= Format(5) {
+                self.input_bytes[seat]
+            } else {
+                0
+            },
             earlier_numbers: Some((
                 self.last_seq[seat].max(self.first_seq[seat]).unwrap_or(0),
                 self.officials.pass_generation(seat),
@@ -208,6 +223,9 @@ impl MatchState {
             self.waited_ms = 0;
         }
         self.seating.tenures.entry(seat).and_modify(|it| it.key = None);
+        if format >= Format(5) {
+            self.seating.excuse_input_bytes(seat, self.input_bytes[seat]);
+        }
         self.list_substitute(seat, format);
     }
 }

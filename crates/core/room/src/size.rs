@@ -20,12 +20,12 @@ pub(crate) struct FlagBytes {
 }
 
 impl FlagBytes {
-    /// Shares the flag's bytes among its minority, which must not be empty.
-    pub fn charge(&mut self, flag: &Divergence) {
+    /// Counts the flag's bytes, and shares them among the `payers`.
+    pub fn charge(&mut self, flag: &Divergence, payers: SeatSet) {
         let len = 6 + 9 * flag.hashes.len() as u64;
         self.total += len;
-        for seat in flag.minority.iter() {
-            *self.by_seat.entry(seat).or_default() += len.div_ceil(flag.minority.len() as u64);
+        for seat in payers.iter() {
+            *self.by_seat.entry(seat).or_default() += len.div_ceil(payers.len() as u64);
         }
     }
 

@@ -62,7 +62,7 @@ pub(crate) struct MatchState {
     pub link: Link,
     /// For each seat, the number of its newest input that is in a turn.
     pub last_seq: PerSeat<Option<InputSeq>>,
-    /// For each seat, how many bytes of the turns since `Started` are its inputs.
+    /// For each seat, how many bytes of the turns are its inputs. Before format 5, recorded turns did not count.
     pub input_bytes: PerSeat<u32>,
     /// For each seat, the newest turn that it has reported a hash for.
     pub reported: PerSeat<Option<TurnNumber>>,
@@ -270,7 +270,9 @@ impl MatchState {
         match *event {
             Event::Started { .. } => {
                 self.phase = Phase::Playing;
-                self.input_bytes = PerSeat::default();
+                if format < Format(5) {
+                    self.input_bytes = PerSeat::default();
+                }
                 self.absent_at.values_mut().for_each(|at| *at = Some(self.turns));
             }
             Event::Joined { .. } | Event::Left { .. } => {}
@@ -282,16 +284,18 @@ impl MatchState {
                 self.await_the_absent_if_ordered();
             }
             Event::Resumed => self.phase = Phase::Playing,
-            Event::SnapshotDue => self.snapshot_due = true,
+            Event::SnapshotDue => {
+                self.snapshot_due = true;
+                self.results.shows_digests |= format >= Format(5);
+            }
             Event::Diverged(ref flag) => {
                 self.snapshot_votes.withdrawals.flagged(flag);
                 self.seating.note_flag(flag);
                 // The flags of a recorded log are about other players.
-                if format >= Format(4)
-                    && !flag.minority.is_empty()
-                    && self.results.started_unix_s.is_some()
-                {
-                    self.postmortems.get_or_insert_default().flag_bytes.charge(flag);
+                let is_own = self.results.started_unix_s.is_some();
+                if !flag.minority.is_empty() && format >= Format(if is_own { 4 } else { 5 }) {
+                    let payers = if is_own { flag.minority } else { SeatSet::EMPTY };
+                    self.postmortems.get_or_insert_default().flag_bytes.charge(flag, payers);
                 }
             }
             Event::Ending { reason } => {
@@ -304,6 +308,9 @@ impl MatchState {
             }
             Event::Assigned { seat, .. } => {
                 self.seating.note_assigned(seat, self.turns);
+                if format >= Format(5) {
+                    self.seating.excuse_input_bytes(seat, self.input_bytes[seat]);
+                }
                 self.announcements.note_in_turn();
             }
             Event::BackendInput { .. } => self.announcements.note_in_turn(),

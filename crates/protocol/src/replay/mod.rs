@@ -287,37 +287,15 @@ struct Preamble {
 
 impl Preamble {
     fn new(codec: Codec, result: Option<Annex>) -> Preamble {
-        let encode = |(result, remarks, Seating { ledger, is_sealed }): Annex| {
-            let Remarks { reissued_at, snapshots, unlisted } = remarks;
-            let mut bytes = Vec::new();
-            frame::put_value(&mut bytes, &(result, reissued_at));
-            // The optional parts that follow the last one in use are left out.
-            let mut len = bytes.len();
-            let mut part = |is_used: bool, put: &dyn Fn(&mut Vec<u8>)| {
-                put(&mut bytes);
-                len = if is_used { bytes.len() } else { len };
-                bytes.len()
-            };
-            let occupancies = result.occupancies();
-            part(!occupancies.is_empty(), &|out| frame::put_value(out, &occupancies));
-            let won =
-                Vec::from_iter(snapshots.iter().map(|it| (it.turn, it.hash, Recipients(it.seats))));
-            part(!won.is_empty(), &|out| frame::put_value(out, &won));
-            let digests = Vec::from_iter(snapshots.iter().map(|it| it.digest));
-            part(digests.iter().any(Option::is_some), &|out| frame::put_value(out, &digests));
-            let unlisted = unlisted
-                .as_ref()
-                .map(|it| (&it.runs, it.hashes, it.digests, Recipients(it.vouchers)));
-            let taken = part(unlisted.is_some(), &|out| frame::put_value(out, &unlisted));
-            let ledger = ledger.as_ref().filter(|&it| {
-                let mut rest = Vec::new();
-                frame::put_value(&mut rest, &(Some(it), is_sealed));
-                taken + rest.len() <= RESULT_BYTES_MAX as usize
-            });
-            part(ledger.is_some(), &|out| frame::put_value(out, &ledger));
-            part(*is_sealed, &|out| frame::put_value(out, is_sealed));
-            bytes.truncate(len);
-            bytes
+        let encode = |annex @ (result, _, seating): Annex| {
+            let whole = seating.ledger.as_ref();
+            let abridged = |all| whole.map(|it| it.abridged(result, all));
+            let shorter =
+                [false, true].into_iter().map(|all| encode_result(annex, None, abridged(all)));
+            std::iter::once(encode_result(annex, whole, None))
+                .chain(shorter)
+                .find(|bytes| bytes.len() <= RESULT_BYTES_MAX as usize)
+                .unwrap_or_else(|| encode_result(annex, None, None))
         };
         Preamble { codec, encoded_result: result.map(encode) }
     }
@@ -358,27 +336,71 @@ impl Preamble {
     }
 }
 
+/// The abridged ledger has a part of its own, since a reader that knew nothing of omitted outcomes would take them for
+/// empty ones.
+fn encode_result(
+    (result, remarks, Seating { is_sealed, .. }): Annex,
+    ledger: Option<&Ledger>,
+    abridged: Option<Ledger>,
+) -> Vec<u8> {
+    let Remarks { reissued_at, snapshots, unlisted, recorded_snapshots } = remarks;
+    let mut bytes = Vec::new();
+    frame::put_value(&mut bytes, &(result, reissued_at));
+    // The optional parts that follow the last one in use are left out.
+    let mut len = bytes.len();
+    let mut part = |is_used: bool, put: &dyn Fn(&mut Vec<u8>)| {
+        put(&mut bytes);
+        len = if is_used { bytes.len() } else { len };
+    };
+    let occupancies = result.occupancies();
+    part(!occupancies.is_empty(), &|out| frame::put_value(out, &occupancies));
+    let lists = |all: &[WonSnapshot]| -> (Vec<_>, Vec<_>) {
+        all.iter().map(|it| ((it.turn, it.hash, Recipients(it.seats)), it.digest)).unzip()
+    };
+    let (won, digests) = lists(snapshots);
+    part(!won.is_empty(), &|out| frame::put_value(out, &won));
+    part(digests.iter().any(Option::is_some), &|out| frame::put_value(out, &digests));
+    let unlisted =
+        unlisted.as_ref().map(|it| (&it.runs, it.hashes, it.digests, Recipients(it.vouchers)));
+    part(unlisted.is_some(), &|out| frame::put_value(out, &unlisted));
+    part(ledger.is_some(), &|out| frame::put_value(out, &ledger));
+    part(*is_sealed, &|out| frame::put_value(out, is_sealed));
+    part(!recorded_snapshots.is_empty(), &|out| frame::put_value(out, &lists(recorded_snapshots)));
+    part(abridged.is_some(), &|out| frame::put_value(out, &abridged));
+    bytes.truncate(len);
+    bytes
+}
+
 /// All but the result may be absent. Bytes that follow the known parts are ignored, so that a later version can add more.
 fn parse_result(mut bytes: &[u8]) -> Result<(MatchResult, Remarks, Seating), ReplayError> {
     let mut result: MatchResult = frame::take_value(&mut bytes).map_err(|_| ReplayError::Result)?;
     let reissued_at = take_if_present(&mut bytes)?;
     result.set_occupancies(take_if_present(&mut bytes)?).ok_or(ReplayError::Result)?;
-    let snapshots: Vec<_> = take_if_present(&mut bytes)?;
-    let mut digests = take_if_present::<Vec<_>>(&mut bytes)?.into_iter();
+    let snapshots = take_snapshots(&mut bytes)?;
+    let unlisted = take_if_present::<Option<_>>(&mut bytes)?.map(
+        |(runs, hashes, digests, Recipients(vouchers))| {
+            Box::new(crate::UnlistedSnapshots { runs, hashes, digests, vouchers })
+        },
+    );
+    let ledger: Option<Ledger> = take_if_present(&mut bytes)?;
+    let is_sealed = take_if_present(&mut bytes)?;
+    let recorded_snapshots = take_snapshots(&mut bytes)?;
+    let abridged: Option<Ledger> = take_if_present(&mut bytes)?;
+    let ledger = ledger.or(abridged.map(|it| it.completed(&result)));
+    let remarks = Remarks { reissued_at, snapshots, unlisted, recorded_snapshots };
+    Ok((result, remarks, Seating { ledger, is_sealed }))
+}
+
+fn take_snapshots(bytes: &mut &[u8]) -> Result<Vec<WonSnapshot>, ReplayError> {
+    let snapshots: Vec<_> = take_if_present(bytes)?;
+    let mut digests = take_if_present::<Vec<_>>(bytes)?.into_iter();
     let won = |(turn, hash, Recipients(seats))| WonSnapshot {
         turn,
         hash,
         seats,
         digest: digests.next().flatten(),
     };
-    let snapshots = snapshots.into_iter().map(won).collect();
-    let unlisted = take_if_present::<Option<_>>(&mut bytes)?.map(
-        |(runs, hashes, digests, Recipients(vouchers))| {
-            Box::new(crate::UnlistedSnapshots { runs, hashes, digests, vouchers })
-        },
-    );
-    let (ledger, is_sealed) = (take_if_present(&mut bytes)?, take_if_present(&mut bytes)?);
-    Ok((result, Remarks { reissued_at, snapshots, unlisted }, Seating { ledger, is_sealed }))
+    Ok(snapshots.into_iter().map(won).collect())
 }
 
 fn take_if_present<'a, T: Deserialize<'a> + Default>(
@@ -493,6 +515,41 @@ mod tests {
             outcomes.insert(read.ledger.is_some());
         }
         assert_eq!(outcomes.len(), 2);
+    }
+
+    #[test]
+    fn a_ledger_that_is_too_long_loses_only_the_outcomes_that_it_must() {
+        use crate::ledger::{LedgerEntry, SeatChange};
+        for (len, is_whole) in [(300_000, true), (600_000, false)] {
+            let outcome = |byte| crate::Outcome(vec![byte; len]);
+            let entries = |byte, last| {
+                let changes = [SeatChange::GaveOutcome(outcome(byte), 1), last];
+                Vec::from(changes.map(|change| LedgerEntry { turn: 2, change }))
+            };
+            let (kept, discarded) = (crate::Seat(0), crate::Seat(1));
+            let mut ledger = Ledger(
+                [
+                    (kept, entries(0, SeatChange::Left)),
+                    (discarded, entries(1, SeatChange::Removed)),
+                ]
+                .into(),
+            );
+            let said = |outcome| crate::SeatResult {
+                outcome,
+                turns_at_outcome: Some(1),
+                ..Default::default()
+            };
+            let seats = vec![said(Some(outcome(0))), said(None), said(Some(outcome(2)))];
+            let mut replay = recorded(3);
+            let seats = seats[..if is_whole { 3 } else { 2 }].to_vec();
+            replay.set_result(Some(MatchResult { seats, ..MatchResult::default() }));
+            replay.seating.ledger = Some(ledger.clone());
+            if !is_whole {
+                ledger.0.get_mut(&discarded).unwrap()[0].change = SeatChange::OMITTED_OUTCOME;
+            }
+            let read = Replay::read(&replay.write(Codec::Plain), BODY_BYTES_MAX).unwrap();
+            assert!(read.seating.ledger == Some(ledger), "with outcomes of {len} bytes");
+        }
     }
 
     #[test]

@@ -63,11 +63,13 @@ pub fn unpack(file: impl Read + Send + 'static, len: u64) -> Result<Body, Stream
     })
 }
 
-/// The result and the seating in a file of `len` bytes, whose checksum the caller has checked.
-pub fn result(file: impl Read, len: u64) -> Result<Option<(MatchResult, Seating)>, StreamError> {
+/// What a file of `len` bytes has besides its turns. The caller has checked its checksum.
+pub fn result(
+    file: impl Read,
+    len: u64,
+) -> Result<Option<(MatchResult, crate::Remarks, Seating)>, StreamError> {
     let encoded = split(file, len)?.0.encoded_result;
-    let parsed = encoded.as_deref().map(super::parse_result).transpose()?;
-    Ok(parsed.map(|(result, _, seating)| (result, seating)))
+    Ok(encoded.as_deref().map(super::parse_result).transpose()?)
 }
 
 /// A file of `len` bytes, whose checksum the caller has checked, with this result in it. The body
@@ -245,6 +247,7 @@ mod tests {
             reissued_at: vec![(crate::Seat(1), 300)],
             snapshots: vec![won],
             unlisted: Some(Box::default()),
+            recorded_snapshots: vec![crate::WonSnapshot { turn: 30, ..won }],
         };
         let second = all(with_result(
             &first[..],
@@ -258,7 +261,7 @@ mod tests {
         assert!(check_sum(&second[..], second.len() as u64).is_ok());
         assert_eq!(
             result(&second[..], second.len() as u64).unwrap(),
-            Some((added, Seating::default()))
+            Some((added, replay.remarks().clone(), Seating::default()))
         );
         assert_eq!(all(body_of(&second)), all(body_of(&first)));
     }

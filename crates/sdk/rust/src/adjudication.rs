@@ -4,12 +4,14 @@
 //! turns decide the game, and nobody can alter those. A backend that plays them learns the truth.
 
 mod absences;
+mod forgeries;
 mod statements;
 mod support;
 mod unlisted;
 
 use crate::Game;
 use absences::Absences;
+use forgeries::Forgeries;
 use ironfield_protocol::replay::Replay;
 use ironfield_protocol::turn::{EndReason, Event};
 use ironfield_protocol::{Digest, Exit, MatchResult, Outcome, Seat, SeatSet, TurnNumber};
@@ -154,7 +156,7 @@ fn judge<G: Game>(
         .map(|it| unlisted::Check::new(it, replay.turn_count()));
     let reported = statements::by_turn(replay);
     let mut world = G::begin(&replay.header().spec);
-    let (mut decided, mut forged_at) = (None, None);
+    let (mut decided, mut forgeries) = (None, Forgeries::new(replay));
     let (mut spoke, mut mistaken, mut dishonest) = (SeatSet::EMPTY, SeatSet::EMPTY, SeatSet::EMPTY);
     let mut former_liars = BTreeSet::new();
     let mut recovered = SeatSet::EMPTY;
@@ -166,6 +168,7 @@ fn judge<G: Game>(
         world.step(&turn);
         true_hashes.extend(flagged.get(&turn.number()).map(|&it| (it, world.hash())));
         unlisted.iter_mut().for_each(|it| it.note(turn.number(), &world));
+        forgeries.check_recorded(turn.number(), &world);
         decided = decided.or_else(|| Some((turn.number(), Outcome(outcome_of(&world)?))));
         if let Some(hashes) = reported.get(&turn.number()) {
             let truth = Word::Hash(world.hash());
@@ -180,7 +183,11 @@ fn judge<G: Game>(
                 recovered = SeatSet::from_iter(who(true)) - who(false).collect();
             }
             for &Statement { seat, word, made_in } in hashes {
-                let is_lie = is_false(word) && forged_at.is_none();
+                // A fork's flags show the hash that a seat had for the snapshot which the fork took over.
+                let is_second_hand = turn.number() < forgeries.start
+                    && won
+                        .is_some_and(|it| word == Word::Hash(it.hash) && !it.seats.contains(seat));
+                let is_lie = is_false(word) && forgeries.first.is_none() && !is_second_hand;
                 let former = former_occupant(result, seat, made_in);
                 if is_lie || !is_false(word) {
                     support.note((seat, former), word.claim(), turn.number(), !is_lie);
@@ -193,7 +200,7 @@ fn judge<G: Game>(
                 }
             }
             if won.into_iter().flat_map(Word::all_of).any(is_false) {
-                forged_at.get_or_insert(turn.number());
+                forgeries.first.get_or_insert(turn.number());
             }
         }
     }
@@ -204,7 +211,7 @@ fn judge<G: Game>(
     // A game may take any requested `Ending` for its whistle, but a suspension's decides nothing.
     let turns_of_play = ending.map_or(TurnNumber::MAX, |(last, _)| last + u32::from(!is_suspended));
     let in_play = decided.clone().filter(|&(turn, _)| turn < turns_of_play);
-    let absences = Absences::of(replay, result, forged_at, &true_hashes);
+    let absences = Absences::of(replay, result, &forgeries, &true_hashes);
     // Whoever is away from a suspended match may return to its fork, and that may decide the game.
     let can_be_quit = in_play.is_none() && !is_suspended;
     let (mut absent, mut contenders, mut former_occupants) = (SeatSet::EMPTY, 0, Vec::new());
@@ -215,13 +222,14 @@ fn judge<G: Game>(
                 outcome == given && Some(*turn) < said.turns_at_outcome
             };
             let is_true = decided.as_ref().is_some_and(is_true);
-            let may_be_misled = forged_at.is_some() && forged_at < said.turns_at_outcome;
+            let given_at = said.turns_at_outcome.unwrap_or(0);
+            let may_be_misled = forgeries.precede(given_at, absences.left_recording.contains(seat));
             if !is_true {
                 recovered.remove(seat);
                 if may_be_misled { &mut mistaken } else { &mut dishonest }.insert(seat);
             }
             if is_true || !may_be_misled {
-                let newest = said.turns_at_outcome.unwrap_or(0).saturating_sub(1);
+                let newest = given_at.saturating_sub(1);
                 let turn = ending.map_or(newest, |(last, _)| last.min(newest));
                 support.note((seat, None), Claim::Outcome, turn, is_true);
             }

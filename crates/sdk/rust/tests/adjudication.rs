@@ -183,7 +183,7 @@ fn a_substitute_answers_only_for_the_hashes_of_its_own_turns() {
         replay.set_remarks(Remarks {
             reissued_at: vec![(Seat(0), turns)],
             snapshots: vec![],
-            unlisted: None,
+            ..Remarks::default()
         });
         assert_eq!(rule(&replay).unwrap().forfeits, SeatSet::from_bits(dishonest));
     }
@@ -298,7 +298,7 @@ fn a_reissue_excuses_only_the_occupant_whose_pass_it_revoked() {
         replay.set_remarks(Remarks {
             reissued_at: reissues.iter().map(|&at| (seat, at)).collect(),
             snapshots: vec![],
-            unlisted: None,
+            ..Remarks::default()
         });
         let ruling = rule_regardless(&replay);
         assert_eq!((ruling.former_occupants[0].dishonest, ruling.dishonest.contains(seat)), liars);
@@ -356,7 +356,7 @@ fn a_seat_that_goes_after_a_forgery_is_no_quitter() {
             replay.set_remarks(Remarks {
                 reissued_at: vec![],
                 snapshots: vec![forgery],
-                unlisted: None,
+                ..Remarks::default()
             });
             undecided(&replay)
         };
@@ -398,7 +398,11 @@ fn false_bytes_under_a_true_hash_are_blamed_on_those_who_vouched_for_them() {
         let mut replay = replay(played(8, &[], &[8, 666]), [None; 2]);
         let digest = Some(Digest::of(&[state]));
         let won = WonSnapshot { turn: 1, hash: 2.into(), seats: SeatSet::all(1), digest };
-        replay.set_remarks(Remarks { reissued_at: vec![], snapshots: vec![won], unlisted: None });
+        replay.set_remarks(Remarks {
+            reissued_at: vec![],
+            snapshots: vec![won],
+            ..Remarks::default()
+        });
         assert_eq!(undecided(&replay).forfeits, SeatSet::from_bits(liar));
     }
 }
@@ -509,7 +513,7 @@ fn a_fork_makes_no_quitter_of_a_seat_that_left_after_a_forgery() {
         replay.set_remarks(Remarks {
             reissued_at: vec![],
             snapshots: vec![forgery],
-            unlisted: None,
+            ..Remarks::default()
         });
         assert_eq!(undecided(&replay).forfeits.contains(Seat(1)), has_quit);
     }

@@ -205,7 +205,11 @@ fn read(evidence: Ts<Evidence>) -> Result<Replay, JsValue> {
 
 /// The remarks for a referee that has no `save`. Its every state is empty, so only hashes can differ.
 fn without_digests(mut remarks: protocol::Remarks, turns: u32) -> protocol::Remarks {
-    remarks.snapshots.iter_mut().for_each(|won| won.digest = None);
+    remarks
+        .snapshots
+        .iter_mut()
+        .chain(&mut remarks.recorded_snapshots)
+        .for_each(|won| won.digest = None);
     if let Some(said) = &mut remarks.unlisted {
         let mut empty = protocol::UnlistedSnapshots::default();
         for turn in said.turns().take(turns as usize) {

@@ -102,6 +102,9 @@ pub struct Remarks {
     /// What is kept of those for which that list had no room.
     #[serde(skip_serializing_if = "Option::is_none")]
     unlisted: Option<UnlistedSnapshots>,
+    /// In a match that began with another's turns, the snapshots that the other's players may have loaded.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    recorded_snapshots: Option<Vec<WonSnapshot>>,
 }
 
 #[derive(Tsify, Serialize, Deserialize)]
@@ -202,19 +205,22 @@ impl From<MatchResult> for protocol::MatchResult {
 }
 
 impl From<protocol::Remarks> for Remarks {
-    fn from(protocol::Remarks { reissued_at, snapshots, unlisted }: protocol::Remarks) -> Remarks {
+    fn from(remarks: protocol::Remarks) -> Remarks {
+        let protocol::Remarks { reissued_at, snapshots, unlisted, recorded_snapshots } = remarks;
         let won = |it: protocol::WonSnapshot| WonSnapshot {
             turn: it.turn,
             hash: it.hash.into(),
             seats: numbers(it.seats),
             digest: it.digest.map(|it| it.0.into()),
         };
+        let listed = |all: Vec<_>| (!all.is_empty()).then(|| all.into_iter().map(won).collect());
         Remarks {
             reissued_at: reissued_at
                 .into_iter()
                 .map(|(Seat(seat), turns)| Reissue { seat, turns })
                 .collect(),
-            snapshots: (!snapshots.is_empty()).then(|| snapshots.into_iter().map(won).collect()),
+            snapshots: listed(snapshots),
+            recorded_snapshots: listed(recorded_snapshots),
             unlisted: unlisted.map(|it| UnlistedSnapshots {
                 runs: it
                     .runs
@@ -230,7 +236,8 @@ impl From<protocol::Remarks> for Remarks {
 }
 
 impl From<Remarks> for protocol::Remarks {
-    fn from(Remarks { reissued_at, snapshots, unlisted }: Remarks) -> protocol::Remarks {
+    fn from(remarks: Remarks) -> protocol::Remarks {
+        let Remarks { reissued_at, snapshots, unlisted, recorded_snapshots } = remarks;
         let set = |seats: Vec<u8>| seats.into_iter().map(Seat).collect();
         let won = |it: WonSnapshot| protocol::WonSnapshot {
             turn: it.turn,
@@ -241,6 +248,7 @@ impl From<Remarks> for protocol::Remarks {
         protocol::Remarks {
             reissued_at: reissued_at.into_iter().map(|it| (Seat(it.seat), it.turns)).collect(),
             snapshots: snapshots.into_iter().flatten().map(won).collect(),
+            recorded_snapshots: recorded_snapshots.into_iter().flatten().map(won).collect(),
             unlisted: unlisted.map(|it| {
                 Box::new(protocol::UnlistedSnapshots {
                     runs: it.runs.into_iter().map(|it| (it.first, it.step, it.count)).collect(),

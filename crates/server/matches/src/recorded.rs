@@ -44,7 +44,8 @@ impl Recorded {
         status: Option<&MatchStatus>,
     ) -> Result<Recorded> {
         stream::check_sum(file.reader(), file.size()).map_err(refused)?;
-        let own = stream::result(file.reader(), file.size()).map_err(refused)?.unwrap_or_default();
+        let (result, remarks, seating) =
+            stream::result(file.reader(), file.size()).map_err(refused)?.unwrap_or_default();
         let mut turns = turns_in(&file)?;
         let header = turns.header().clone();
         header.spec.check().map_err(Error::bad_request)?;
@@ -55,9 +56,12 @@ impl Recorded {
                 bytes += add_to(&mut piece, turn.bytes()).len();
             }
         }
+        let is_overfull = reader.is_overfull((bytes + piece.len()) as u64, MATCH_BYTES_MAX as u64);
         let heritage = match status.and_then(|it| Some((it.result.as_ref()?, &it.room))) {
-            Some((result, room)) => reader.finish(room.ledger.as_ref(), result, Some(room)),
-            None => reader.finish(own.1.ledger.as_ref(), &own.0, None),
+            Some((result, room)) => {
+                reader.finish(room.ledger.as_ref(), result, &room.remarks, Some(room))
+            }
+            None => reader.finish(seating.ledger.as_ref(), &result, &remarks, None),
         };
         let count = heritage.turns;
         if let Some(wanted) = wanted.filter(|&wanted| wanted > count) {
@@ -65,7 +69,7 @@ impl Recorded {
                 "`turns` is {wanted}, but the replay has only {count} to resume from"
             )));
         }
-        if bytes + piece.len() > MATCH_BYTES_MAX {
+        if is_overfull {
             let most = MATCH_BYTES_MAX >> 20;
             let message =
                 format!("a match holds {most} MiB of turns at most; ask for fewer `turns`");
@@ -75,7 +79,7 @@ impl Recorded {
             file,
             header,
             heritage,
-            is_sealed: own.1.is_sealed,
+            is_sealed: seating.is_sealed,
             last_piece: piece.into(),
         })
     }

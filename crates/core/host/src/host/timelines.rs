@@ -87,7 +87,7 @@ impl Host {
         let timeline = self.cx.timelines.get(id).cloned().or(hosted.map(|_| Timeline::default()));
         let mut timeline = timeline.ok_or(Refusal::NoSuchMatch)?;
         timeline.roster = hosted.map(|(_, Hosted { room, .. })| {
-            Box::new(Roster::new(room.spec(), room.turns(), room.result()))
+            Box::new(Roster::new(room.spec(), room.turns(), room.result_of_own_turns()))
         });
         let active = replica.and_then(Replica::active).zip(hosted);
         let standing = active.map(|(group, (_, hosted))| group.standing_since_ms(hosted, &self.cx));

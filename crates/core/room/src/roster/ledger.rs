@@ -120,7 +120,7 @@ pub(crate) fn trim(ledger: &mut Ledger) {
             entries.splice(..=last, [began(entries[last].turn, player, is_open)]);
         }
     }
-    let is_outcome = |it: &LedgerEntry| matches!(it.change, SeatChange::GaveOutcome(..));
+    let is_outcome = |it: &LedgerEntry| it.change.is_outcome();
     let former = |all: &[LedgerEntry]| last_arrival(all).unwrap_or(0);
     let discarded = ledger.0.values().flat_map(|all| &all[..former(all)]);
     let mut turns = Vec::from_iter(discarded.filter(|it| is_outcome(it)).map(|it| it.turn));

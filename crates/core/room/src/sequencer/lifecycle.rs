@@ -592,7 +592,9 @@ impl Lifecycle {
 
     fn lagging(&self, spec: &MatchSpec, state: &MatchState) -> SeatSet {
         let is_behind = |seat: &Seat| {
-            let reported = state.reported[*seat].unwrap_or(0).max(state.seating.held_from(*seat));
+            // It may have loaded a snapshot of the last turn before it came, and so have had nothing to report.
+            let came_at = state.seating.held_from(*seat).max(state.recorded_turns());
+            let reported = state.reported[*seat].unwrap_or(0).max(came_at);
             let (newest, slack_s) = match state.lagging.contains(*seat) {
                 true => (reported, LAG_LEAVE_S),
                 false => (reported.max(self.lag_from), LAG_ENTER_S),

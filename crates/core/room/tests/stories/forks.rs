@@ -39,7 +39,7 @@ pub fn gather(table: &mut Table) {
     table.run(1);
 }
 
-fn playing(players: &[&str], policy: Policy) -> Table {
+pub fn playing(players: &[&str], policy: Policy) -> Table {
     let mut table = lobby(spec(players.len() as u8), players, policy);
     gather(&mut table);
     table.run(19);
@@ -70,19 +70,19 @@ pub fn end(table: &mut Table) {
     table.run(30);
 }
 
-fn heritage(parent: &Table, turns: TurnNumber) -> Heritage {
+pub fn heritage(parent: &Table, turns: TurnNumber) -> Heritage {
     let mut reader = LogReader::new(parent.room.spec().clone(), turns);
     parent.turns.iter().for_each(|it| _ = reader.read(&Turn::parse(it).unwrap()).unwrap());
     let (status, result) = (parent.room.status(), parent.room.result());
     if !parent.room.is_ended() {
-        return reader.finish(status.ledger.as_ref(), &result, Some(&status));
+        return reader.finish(status.ledger.as_ref(), &result, &status.remarks, Some(&status));
     }
     // An ended match may be known only by an uploaded replay.
     let seating = Seating { ledger: status.ledger, is_sealed: false };
     let (mut file, annex) = (Vec::new(), (&result, &status.remarks, &seating));
     stream::plain_file(std::io::empty(), Some(annex)).read_to_end(&mut file).unwrap();
-    let (result, seating) = stream::result(&file[..], file.len() as u64).unwrap().unwrap();
-    reader.finish(seating.ledger.as_ref(), &result, None)
+    let (result, remarks, seating) = stream::result(&file[..], file.len() as u64).unwrap().unwrap();
+    reader.finish(seating.ledger.as_ref(), &result, &remarks, None)
 }
 
 /// Forks a match as the API does, with the players that `recast` leaves.
@@ -94,7 +94,16 @@ pub fn fork_with(
     let heritage = heritage(parent, turns);
     let mut players = heritage.players()?;
     recast(&mut players);
-    let (players, policy) = (Registration::players_of(&players).unwrap(), parent.room.policy());
+    fork_from(parent, &heritage, &players)
+}
+
+/// It takes over the parent's newest archived snapshot.
+pub fn fork_from(
+    parent: &Table,
+    heritage: &Heritage,
+    players: &[Option<String>],
+) -> Result<Table, HeritageError> {
+    let (players, policy) = (Registration::players_of(players).unwrap(), parent.room.policy());
     let mut registration = Registration { players, policy, ..Registration::default() };
     heritage.pass_on(&mut registration)?;
     registration.check(parent.room.spec()).unwrap();
@@ -102,6 +111,9 @@ pub fn fork_with(
     let mut room = Room::new(parent.room.spec().clone(), true);
     room.register(format.read_tagged(&format.tagged(&registration)).unwrap().1, None);
     turns.iter().for_each(|turn| room.preload(turn, format).unwrap());
+    let snapshot =
+        parent.room.archived_snapshots().into_iter().rfind(|it| it.claim.turn < heritage.turns);
+    snapshot.into_iter().for_each(|it| room.inherit(it, format));
     room.finish_loading();
     let mut table = Table::around(room, UploadPolicy::OnDemand);
     table.use_format(format);
@@ -214,7 +226,7 @@ fn a_seat_that_left_in_the_last_pause_of_a_cut_off_match_stays_gone_in_its_fork(
     let players = ["ann", "bob", "max"].map(String::from).into();
     let mut registration = Registration { players, ..Registration::default() };
     let passed_on = reader
-        .finish(status.ledger.as_ref(), &parent.room.result(), Some(&status))
+        .finish(status.ledger.as_ref(), &parent.room.result(), &status.remarks, Some(&status))
         .pass_on(&mut registration);
     assert_eq!(passed_on, Err(HeritageError::SeatGone(Seat(2))));
 }

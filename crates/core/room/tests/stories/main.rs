@@ -1,5 +1,6 @@
 //! A match's rules as short stories, told through the public interface.
 
+mod continuations;
 mod divergence;
 mod endings;
 mod forks;

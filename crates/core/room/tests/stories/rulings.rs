@@ -16,7 +16,7 @@ const HONEST: Seat = Seat(0);
 const TURNS_TO_COME: TurnNumber = 100;
 
 /// A game that is never decided.
-struct Stalemate;
+pub struct Stalemate;
 
 impl Game for Stalemate {
     fn begin(_: &MatchSpec) -> Stalemate {
@@ -141,7 +141,7 @@ impl Story {
 }
 
 /// The match's replay, as read from its file.
-fn replay_of(table: &Table) -> Replay {
+pub fn replay_of(table: &Table) -> Replay {
     let mut replay = Replay::new(Header { spec: table.room.spec().clone(), ..Header::default() });
     table.turns.iter().for_each(|turn| replay.push(turn).unwrap());
     replay.set_result(Some(table.room.result()));

@@ -1,9 +1,11 @@
 //! Finds out which players went from a match, or never came, while it went on without them.
 
+use super::forgeries::Forgeries;
 use ironfield_protocol::replay::Replay;
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{Exit, MatchResult, Occupant, Seat, SeatSet, StateHash, TurnNumber};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 /// A player, as its seat and its place among that seat's occupants.
 type Player = (Seat, usize);
@@ -26,6 +28,8 @@ pub(super) struct Absences {
     pub unrelieved: BTreeSet<Player>,
     /// The seats that left without ever being in play.
     pub left_unplayed: SeatSet,
+    /// The seats that had left before the match started, in its recorded turns.
+    pub left_recording: SeatSet,
 }
 
 impl Absences {
@@ -33,18 +37,20 @@ impl Absences {
     pub fn of(
         replay: &Replay,
         result: &MatchResult,
-        forged_at: Option<TurnNumber>,
+        forgeries: &Forgeries,
         true_hashes: &BTreeMap<TurnNumber, StateHash>,
     ) -> Absences {
         let spec = &replay.header().spec;
         let grace = spec.start_timeout_s.saturating_mul(spec.turn_hz.into());
-        let may_be_misled = |gone| forged_at.is_some_and(|it| it < gone);
+        let may_be_misled = |gone| forgeries.precede(gone, gone <= forgeries.start);
         let (mut found, mut replaced) = (Absences::default(), Vec::new());
         let (mut playing, mut gone_at, mut ending) = (SeatSet::EMPTY, BTreeMap::new(), 0);
         let [mut played, mut left, mut left_before_start] = [SeatSet::EMPTY; 3];
-        // The seats whose true hash has lost to false ones, and those that then left.
+        // The seats whose true hash has lost to false ones, and those whose leaving is excused.
         let [mut outvoted, mut driven_out] = [SeatSet::EMPTY; 2];
         let mut tie: Option<Tie> = None;
+        // For each seat, the turns from its last drop in a recorded log until that log's end.
+        let mut recorded_drops: BTreeMap<Seat, Range<TurnNumber>> = BTreeMap::new();
         // The last turn that shows somebody in each seat.
         let mut seen_at: BTreeMap<Seat, TurnNumber> = BTreeMap::new();
         for turn in replay.turns() {
@@ -62,13 +68,22 @@ impl Absences {
                 }
                 match event {
                     Event::Started { present } => {
-                        gone_at.retain(|_, &mut (gone, _)| !may_be_misled(gone));
-                        let gone: SeatSet = std::mem::take(&mut gone_at).into_keys().collect();
-                        (playing, left_before_start) =
-                            (present, left_before_start | (gone & (left - driven_out)));
+                        // Whoever was only dropped may come to this match, but not one who had been replaced.
+                        for (seat, (gone, _)) in std::mem::take(&mut gone_at) {
+                            if !left.contains(seat) {
+                                let drop = (!may_be_misled(gone)).then_some((seat, gone..now));
+                                recorded_drops.extend(drop);
+                            } else if may_be_misled(gone) {
+                                driven_out.insert(seat);
+                            } else if !driven_out.contains(seat) {
+                                left_before_start.insert(seat);
+                            }
+                        }
+                        let misled = replaced.drain(..).filter(|&(gone, _)| may_be_misled(gone));
+                        found.excused.extend(misled.map(|(_, player)| player));
+                        (playing, found.left_recording) = (present, left);
                         (outvoted, tie) = (SeatSet::EMPTY, None);
                         played = (played & left) | present;
-                        replaced.clear();
                         seen_at.extend(present.iter().map(|seat| (seat, now)));
                     }
                     Event::Diverged(flag) => {
@@ -96,8 +111,8 @@ impl Absences {
                         let gone = gone_at.remove(&seat).map(|(gone, _)| gone);
                         if let Some(occupants) = occupants_until(result, seat, now) {
                             let (at, seen) = (occupants.len() - 1, seen_at.get(&seat).copied());
-                            let has_played = played.contains(seat);
-                            let vacancy = Vacancy { occupants, seen, gone, has_played, grace };
+                            let recorded_drop = recorded_drops.remove(&seat);
+                            let vacancy = Vacancy { occupants, seen, gone, recorded_drop, grace };
                             if !vacancy.is_own(now, occupants[at].exit == Some(Exit::Left))
                                 || driven_out.contains(seat)
                             {
@@ -113,6 +128,7 @@ impl Absences {
                             &mut played,
                             &mut left,
                             &mut left_before_start,
+                            &mut found.left_recording,
                             &mut outvoted,
                             &mut driven_out,
                         ] {
@@ -140,8 +156,8 @@ impl Absences {
         gone_at.retain(|_, &mut gone| has_quit(gone) && !may_be_misled(gone.0));
         for (seat, said) in (0..=u8::MAX).map(Seat).zip(&result.seats) {
             let gone = gone_at.get(&seat).map(|&(gone, _)| gone);
-            let (seen, has_played) = (seen_at.get(&seat).copied(), played.contains(seat));
-            let vacancy = Vacancy { occupants: &said.occupants, seen, gone, has_played, grace };
+            let (seen, recorded_drop) = (seen_at.get(&seat).copied(), recorded_drops.remove(&seat));
+            let vacancy = Vacancy { occupants: &said.occupants, seen, gone, recorded_drop, grace };
             found.unrelieved.extend(vacancy.absentees().map(|at| (seat, at)));
             let is_own = vacancy.is_own(ending, left.contains(seat)) && !driven_out.contains(seat);
             // Only a log that named its players has said whom an official removed.
@@ -181,7 +197,8 @@ struct Vacancy<'a> {
     seen: Option<TurnNumber>,
     /// The turn in which it left or was dropped, unless it has come back.
     gone: Option<TurnNumber>,
-    has_played: bool,
+    /// The turns of a recorded log that followed its drop.
+    recorded_drop: Option<Range<TurnNumber>>,
     /// How many turns a substitute has to come.
     grace: TurnNumber,
 }
@@ -204,9 +221,12 @@ impl Vacancy<'_> {
         let substitutes = (0..self.occupants.len()).rev().take_while(|&at| self.is_substitute(at));
         substitutes.map(|next| next - 1).filter(|&at| {
             let until = self.occupants[at + 1].from_turn.unwrap_or(0);
-            match self.gone {
+            let recorded =
+                self.recorded_drop.as_ref().filter(|it| it.start < until && until < it.end);
+            let is_unrelieved = self.seen < Some(until);
+            match self.gone.or(recorded.filter(|_| is_unrelieved).map(|it| it.start)) {
                 Some(gone) => gone < until && !self.is_awaited(at, until),
-                None => self.occupants[at].no_show && !self.has_played,
+                None => self.occupants[at].no_show && is_unrelieved,
             }
         })
     }

@@ -102,7 +102,10 @@ impl Matches {
         request.ensure_players_are_known(&parent)?;
         new_match(&request.settings(&parent, &Heritage::default())?, None)?;
 
-        let log = self.turns_of(&parent, request.turns).await?;
+        let mut log = self.turns_of(&parent, request.turns).await?;
+        if request.names_nobody() {
+            log.heritage.name_nobody().map_err(Error::bad_request)?;
+        }
         let mut wanted = new_match(&request.settings(&parent, &log.heritage)?, Some(&log))?;
         wanted.registration.parent = Some(Relative { id, turns: log.heritage.turns });
         Ok((wanted, log))

@@ -70,6 +70,10 @@ impl ForkRequest {
         })
     }
 
+    pub fn names_nobody(&self) -> bool {
+        self.players.as_ref().is_some_and(Vec::is_empty)
+    }
+
     /// Fails if the parent may have lost an official's commands, and the request leaves the players to it.
     pub fn ensure_players_are_known(&self, parent: &MatchStatus) -> Result<()> {
         if parent.is_sealed() && self.players.is_none() {
