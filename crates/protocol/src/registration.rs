@@ -36,7 +36,7 @@ pub struct Registration {
     /// The ledger that the match begins with. The fields above are what it adds up to. An entry of an earlier format
     /// lacks it on every replica.
     #[serde(default, with = "OptionalSince::<4>")]
-    pub ledger: Option<Ledger>,
+    pub ledger: Option<Box<Ledger>>,
     /// The snapshots that the players of the recorded turns may have loaded. An entry of an earlier format lacks them on
     /// every replica.
     #[serde(default, with = "OptionalSince::<5>")]

@@ -372,7 +372,7 @@ impl Heritage {
                 registration.inherited.insert(seat, inherited);
             }
         }
-        registration.ledger = Some(all);
+        registration.ledger = Some(Box::new(all));
         registration.recorded_snapshots = self.snapshots.clone();
         Ok(())
     }

@@ -36,6 +36,7 @@ mod size;
 mod snapshot;
 mod snapshot_vote;
 mod state;
+mod timers;
 mod vote_hashes;
 mod withdrawals;
 

@@ -75,6 +75,10 @@ pub(crate) enum Note {
     Unjudged(Needs<4>),
     /// Who sent the hashes that this turn's flags have shown so far.
     Senders(Needs<4>, Box<FlagSenders>),
+    /// The seat has had no connection since the match's clock read this many milliseconds.
+    Away(Needs<5>, Seat, u64),
+    /// No absence before this reading counts towards abandoning the match.
+    DesertedFrom(Needs<5>, u64),
 }
 
 /// A fact about a match's result, or about what its officials have done.

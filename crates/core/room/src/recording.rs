@@ -56,6 +56,7 @@ impl MatchState {
             epochs: _,
             logins: _,
             joined_at: _,
+            timers: _,
             // Each sitting has its own policy, its own time to wait and pause, and its own announcements and keys.
             policy: _,
             waited_ms: _,

@@ -76,7 +76,7 @@ impl Roster {
         let Registration { players, removed, inherited, ledger, .. } = registration;
         let players = SeatSet::all(u8::MAX).iter().zip(players).filter(|(_, id)| !id.is_empty());
         let now = Seats { open, removed, players: players.collect(), ..Seats::default() };
-        Roster { now, ledger, inherited, ..Roster::default() }
+        Roster { now, ledger: ledger.map(|it| *it), inherited, ..Roster::default() }
     }
 
     pub fn ledger(&self) -> Option<&Ledger> {

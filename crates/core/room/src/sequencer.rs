@@ -5,6 +5,7 @@
 //! match's state, which runs ahead of the [`Room`]. Anything that leaves the server must rest on
 //! saved state, which is why some methods also take the `Room`.
 
+mod absences;
 mod announcing;
 mod archive_reads;
 mod archive_writes;
@@ -204,7 +205,7 @@ impl Sequencer {
     /// Notes that the seat's connection has gone, and was last heard at `heard`.
     pub fn detach(&mut self, heard: Time, seat: Seat) {
         if self.lifecycle.attached().contains(seat) {
-            self.lifecycle.detach(heard, seat);
+            self.lifecycle.detach(heard, seat, &self.spec, &self.record.state);
             self.uploads.detach(heard, seat);
         }
     }

@@ -12,9 +12,10 @@ use crate::saves::Saves;
 use crate::seating::{Handover, Seating};
 use crate::size;
 use crate::snapshot_vote::SnapshotVotes;
+use crate::timers::Timers;
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::api::{Phase, Presence};
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, Since};
 use ironfield_protocol::ledger::SeatChange;
 use ironfield_protocol::registration::Policy;
 use ironfield_protocol::turn::{EndReason, Event, Input};
@@ -97,6 +98,8 @@ pub(crate) struct MatchState {
     pub announcements: Announcements,
     /// Most matches have no divergence, and so need no space for this.
     pub postmortems: Option<Box<Postmortems>>,
+    #[serde(default, with = "Since::<5>")]
+    pub timers: Timers,
 }
 
 impl MatchState {
@@ -130,6 +133,7 @@ impl MatchState {
             seating: Seating::default(),
             announcements: Announcements::default(),
             postmortems: None,
+            timers: Timers::default(),
         }
     }
 
@@ -155,11 +159,9 @@ impl MatchState {
                 let news = (now.leaving - before.leaving) | (now.finished - before.finished);
                 news.iter().for_each(|seat| self.note_leaver(seat, format));
             }
-            Note::Idled { ms } if self.officials.pause.is_some() => self.officials.spend_pause(ms),
-            Note::Idled { ms } if self.phase == Phase::Paused => {
-                self.paused_ms = self.paused_ms.saturating_add(ms);
-            }
-            Note::Idled { ms } => self.waited_ms = self.waited_ms.saturating_add(ms),
+            Note::Idled { ms } => self.idle(ms, format),
+            Note::Away(_, seat, since_ms) => _ = self.timers.away_since_ms.insert(seat, since_ms),
+            Note::DesertedFrom(_, ms) => self.timers.deserted_from_ms = Some(ms),
             Note::Reported(_) | Note::Uncompared(_) => {}
             Note::League(note) => {
                 self.league_note(note, format);
@@ -202,7 +204,21 @@ impl MatchState {
             Note::Due(seat, turn) => self.seating.set_due(seat, turn),
             Note::Senders(_, it) => self.postmortems.get_or_insert_default().note_senders(*it),
             Note::Unjudged(_) => self.results.has_unjudged_reports = true,
-            Note::FirstSeq(seat, seq) => self.first_seq[seat] = Some(seq),
+            Note::FirstSeq(seat, seq) => {
+                self.first_seq[seat] = Some(seq);
+                self.timers.away_since_ms.remove(&seat);
+            }
+        }
+    }
+
+    fn idle(&mut self, ms: u32, format: Format) {
+        if format >= Format(5) {
+            self.timers.idled_ms = self.timers.idled_ms.saturating_add(ms.into());
+        }
+        match self.phase {
+            _ if self.officials.pause.is_some() => self.officials.spend_pause(ms),
+            Phase::Paused => self.paused_ms = self.paused_ms.saturating_add(ms),
+            _ => self.waited_ms = self.waited_ms.saturating_add(ms),
         }
     }
 

@@ -539,7 +539,7 @@ mod tests {
                 turns_at_outcome: Some(1),
                 ..Default::default()
             };
-            let seats = vec![said(Some(outcome(0))), said(None), said(Some(outcome(2)))];
+            let seats = [said(Some(outcome(0))), said(None), said(Some(outcome(2)))];
             let mut replay = recorded(3);
             let seats = seats[..if is_whole { 3 } else { 2 }].to_vec();
             replay.set_result(Some(MatchResult { seats, ..MatchResult::default() }));

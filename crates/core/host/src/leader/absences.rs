@@ -4,6 +4,7 @@ use crate::group::command::Slot;
 use crate::group::state::Hosted;
 use crate::leader::absentees::Gone;
 use crate::leader::state::Leading;
+use crate::leader::subscribers::Subscribers;
 use crate::timeline::note::{Absence, Arrival, Comeback, Note};
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::smoothness::is_stall;
@@ -167,29 +168,42 @@ impl Leading<'_> {
     /// Notes what has changed for the players who are away. It is called twice a second.
     pub(super) fn review_absences(&mut self, slot: Slot, hosted: &Hosted) {
         let Some(led) = self.leader.led(slot) else { return };
-        let absentees = &mut led.subscribers.absentees;
-        if absentees.unseen.is_empty() && absentees.gone.is_empty() {
+        let Subscribers { absentees, places, .. } = &mut led.subscribers;
+        let seats = hosted.room.whereabouts();
+        if seats.missing.is_empty() && absentees.gone.is_empty() {
             return;
         }
-        let seats = hosted.room.whereabouts();
-        for seat in (absentees.unseen & seats.missing).iter() {
-            absentees.unseen.remove(seat);
-            // The player of a pass that has just been reissued has yet to come.
-            let line = self.cx.timelines.get(hosted.id).and_then(|it| it.seats.get(seat.index()));
-            let last = line.and_then(|it| it.troubles.arrivals.last());
-            if last.is_some_and(|it| it.generation < hosted.room.pass_generation(seat)) {
+        let now_ms = self.cx.unix_ms_at(self.cx.now);
+        for seat in seats.missing.iter() {
+            if absentees.gone.contains_key(&seat) || places[seat].holder.is_some() {
                 continue;
             }
-            let began_earlier = absentees.missing_at_takeover.contains(seat);
-            // One who was there until then may have been on the lost leader's edge.
-            let absence = Absence {
-                began_earlier,
-                is_edge_at_fault: !began_earlier,
-                ..absentees.at_takeover
+            let mut is_unseen = absentees.unseen.contains(seat);
+            absentees.unseen.remove(seat);
+            let line = self.cx.timelines.get(hosted.id).and_then(|it| it.seats.get(seat.index()));
+            let last = line.and_then(|it| it.troubles.arrivals.last());
+            let generation = hosted.room.pass_generation(seat);
+            // The player of a pass that has just been reissued is absent only once the match waits for it, or drops it.
+            if last.is_some_and(|it| it.generation < generation) {
+                let needs = Needs::met_by(self.cx.formats.in_use);
+                let is_missed = (seats.awaited | seats.dropped).contains(seat) && !hosted.is_over();
+                let Some(needs) = needs.filter(|_| is_missed) else { continue };
+                let player = hosted.room.player(seat).map(String::from);
+                let arrival = Box::new(Arrival { generation, at_ms: now_ms, player });
+                self.cx.timelines.note(self.cx.now, hosted.id, Note::Arrived(needs, seat, arrival));
+                is_unseen = false;
+            }
+            let absence = if is_unseen {
+                let began_earlier = absentees.missing_at_takeover.contains(seat);
+                // One who was there until then may have been on the lost leader's edge.
+                Absence { began_earlier, is_edge_at_fault: !began_earlier, ..absentees.at_takeover }
+            } else {
+                // It went in the lobby, or has never come.
+                let (from_ms, noticed_ms, turn) = (now_ms, now_ms, hosted.room.turns());
+                Absence { from_ms, noticed_ms, turn, began_earlier: true, ..Absence::default() }
             };
             absentees.gone.insert(seat, Gone { conn: None, absence, noted: None });
         }
-        let now_ms = self.cx.unix_ms_at(self.cx.now);
         let mut news = Vec::new();
         for (&seat, Gone { absence, noted, .. }) in &mut absentees.gone {
             // An edge that opens its feed again brings its players back with it, so that loss gets the room's grace.

@@ -44,6 +44,14 @@ impl Story {
 
     /// The seats after the first two never connect. An empty id leaves one open.
     fn of(players: &[&str], policy: Policy) -> Story {
+        let mut story = Story::lobby(players, policy);
+        story.connect(Seat(0));
+        story.connect(BOB);
+        story.run_ms(10_000);
+        story
+    }
+
+    fn lobby(players: &[&str], policy: Policy) -> Story {
         let mut cell = Cell::new(3);
         let Ok(Reply::Id(id)) = cell.call(HOSTS[0], Call::Allocate) else { panic!("no id") };
         let (seats, label) = (players.len() as u8, String::new());
@@ -59,11 +67,7 @@ impl Story {
         cell.call(HOSTS[0], Call::Create { id, spec, label, recorded: false, registration })
             .unwrap();
         cell.watch(id, HOSTS[0]);
-        let mut story = Story { cell, id, players: Default::default(), steps: 0, conns: 0 };
-        story.connect(Seat(0));
-        story.connect(BOB);
-        story.run_ms(10_000);
-        story
+        Story { cell, id, players: Default::default(), steps: 0, conns: 0 }
     }
 
     fn leader(&self) -> Option<NodeId> {
@@ -403,6 +407,31 @@ fn a_substitution_is_no_lost_connection_though_the_leader_changes_before_the_sub
     story.connect(BOB);
     story.run_ms(6000);
     story.found([Kind::Failover]);
+}
+
+#[test]
+fn a_substitute_for_whom_the_match_pauses_in_vain_is_found() {
+    let mut story =
+        Story::of(&["ann", "bob"], Policy { disconnect_pause_s: 2, ..Policy::default() });
+    story.substitute();
+    story.run_ms(13_000);
+    let [found] = story.found([Kind::ConnectionLost]);
+    assert_eq!((found.player.as_deref(), found.server_fault), (Some("cat"), false));
+    assert!(found.paused && found.dropped_unix_ms.is_some(), "{found:?}");
+}
+
+#[test]
+fn a_player_who_was_ready_and_lost_its_connection_in_the_lobby_is_found() {
+    let policy = Policy { end_on_no_show: true, disconnect_pause_s: 2, ..Policy::default() };
+    let mut story = Story::lobby(&["ann", "bob"], policy);
+    story.connect(BOB);
+    story.run_ms(300);
+    story.disconnect(BOB, 0);
+    story.connect(Seat(0));
+    story.run_ms(14_000);
+    let [found] = story.found([Kind::ConnectionLost]);
+    assert_eq!((found.player.as_deref(), found.server_fault), (Some("bob"), false));
+    assert!(found.paused && found.dropped_unix_ms.is_some(), "{found:?}");
 }
 
 #[test]

@@ -66,9 +66,12 @@ impl MatchState {
                 _ => {}
             }
         }
-        // A reissue that lists no substitute leaves no entry.
+        // Neither a repeated removal nor a reissue that lists no substitute leaves an entry.
         let generation = later.officials.pass_generation(seat);
-        if generation > self.officials.pass_generation(seat) {
+        if self.roster.removed.contains(seat) {
+            let generation = generation.max(self.officials.pass_generation(seat));
+            self.officials.revoke_passes_below(seat, generation);
+        } else if generation > self.officials.pass_generation(seat) {
             reissue(self, generation, later.roster.players.get(&seat).cloned());
         }
     }

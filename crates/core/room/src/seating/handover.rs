@@ -59,6 +59,7 @@ impl MatchState {
             postmortems,
             results,
             snapshot_votes,
+            timers,
         } = self;
         let Results {
             created_unix_s: _,
@@ -71,6 +72,7 @@ impl MatchState {
             reissued_at,
         } = results;
         outcomes.remove(&seat);
+        timers.away_since_ms.remove(&seat);
         postmortems.iter_mut().for_each(|it| it.flag_bytes.forget(seat));
         match why {
             Handover::Removal => snapshot_votes.bar(seat),

@@ -1,10 +1,10 @@
 //! Decides when a match starts, who is in play and when it pauses, and applies the rules for
 //! ending it, which are in `endings`.
 //!
-//! Only the present leader knows how long a seat has been away. The next leader starts counting
-//! again, so a failover can delay a drop or an abandonment but never cause one. Nor can a stall of
-//! this leader's.
+//! An absence is counted across leaders, but not while the match has none, or its leader has stalled.
+//! After either, every seat gets some time to come back, so neither can cause a drop or an abandonment.
 
+use super::absences::Absences;
 use super::goodbyes::Goodbyes;
 use super::record_builder::RecordBuilder;
 use crate::endings::{ENDING_MAX, EndRule, EndWait, Standing};
@@ -61,7 +61,7 @@ pub(super) struct Lifecycle {
     /// The seats that have a connection to this leader.
     attached: SeatSet,
     goodbyes: Goodbyes,
-    away_since: PerSeat<Time>,
+    absences: Absences,
     /// The seats whose edge has failed, and until when they may be looking for another.
     cut_off: SeatSet,
     cut_off_until: Time,
@@ -69,8 +69,8 @@ pub(super) struct Lifecycle {
     unanswerable_turns: PerSeat<TurnNumber>,
     /// The end of the time in which a seat's absence may be due to a failover or a stall.
     settled_at: Time,
-    /// The earliest time from which abandonment is counted.
-    abandoned_from: Time,
+    /// The same for the absence of all seats.
+    recovered_at: Time,
     /// The start of the part of the present wait, pause or ending that is not yet saved.
     since: Time,
 
@@ -92,18 +92,19 @@ fn seconds(count: u32) -> Duration {
 impl Lifecycle {
     pub fn new(spec: &MatchSpec, state: &MatchState, now: Time) -> Lifecycle {
         let is_new = state.phase == Phase::Waiting && state.attendance.seen.is_empty();
-        let was_anyone_connected = !state.attendance.connected.is_empty();
+        let is_anyone_awaited =
+            !state.attendance.connected.is_empty() || !state.timers.away_since_ms.is_empty();
         Lifecycle {
             seats: spec.seats,
             attendance: state.attendance,
             attached: SeatSet::EMPTY,
             goodbyes: Goodbyes::default(),
-            away_since: PerSeat::filled(spec.seats, now),
+            absences: Absences::new(spec, state, now),
             cut_off: SeatSet::EMPTY,
             cut_off_until: now,
             unanswerable_turns: PerSeat::filled(spec.seats, 0),
-            settled_at: if was_anyone_connected { now + RECONNECT_GRACE } else { now },
-            abandoned_from: if is_new { now } else { now + RECOVERY_GRACE },
+            settled_at: if is_anyone_awaited { now + RECONNECT_GRACE } else { now },
+            recovered_at: if is_new { now } else { now + RECOVERY_GRACE },
             since: now,
 
             lag_from: state.turns,
@@ -152,17 +153,17 @@ impl Lifecycle {
             self.attendance.ready.remove(seat);
         }
         self.attached.insert(seat);
-        self.away_since[seat] = now;
+        self.absences.restart(seat, now);
         self.cut_off.remove(seat);
         self.attendance_mut().seen.insert(seat);
         self.attendance_mut().connected.insert(seat);
     }
 
-    /// Takes the loss of a connection that was last heard at `heard`. No time counts against the seat
-    /// from before it was attached.
-    pub fn detach(&mut self, heard: Time, seat: Seat) {
+    /// Takes the loss of a connection that was last heard at `heard`.
+    pub fn detach(&mut self, heard: Time, seat: Seat, spec: &MatchSpec, state: &MatchState) {
         self.attached.remove(seat);
-        self.away_since[seat] = heard.max(self.away_since[seat]);
+        let overdue = spec.period() * state.turns.saturating_sub(reported_until(seat, state));
+        self.absences.begin(seat, heard, overdue, self.last_tick);
     }
 
     pub fn note_edge(&mut self, now: Time, seat: Seat, is_heard: bool) {
@@ -245,6 +246,7 @@ impl Lifecycle {
     /// Forgets what a seat's player has asked for, because that player no longer has the seat.
     pub fn forget_requests(&mut self, seat: Seat, state: &MatchState) {
         self.goodbyes.forget(seat);
+        self.absences.save_again(seat);
         self.attendance.want_pause.remove(seat);
         self.attendance.finished.remove(seat);
         self.attendance.owing_inputs.remove(seat);
@@ -259,7 +261,7 @@ impl Lifecycle {
         if state.phase == Phase::Waiting {
             self.since = now;
         }
-        self.away_since[seat] = now;
+        self.absences.restart(seat, now);
     }
 
     /// Begins to wait for the player to whom a seat has just been assigned.
@@ -271,7 +273,8 @@ impl Lifecycle {
         for seats in [seen, connected, leaving, &mut self.cut_off] {
             seats.remove(seat);
         }
-        (self.away_since[seat], self.unanswerable_turns[seat]) = (now, 0);
+        self.absences.restart(seat, now);
+        self.unanswerable_turns[seat] = 0;
     }
 
     pub fn is_end_requested(&self) -> bool {
@@ -332,7 +335,22 @@ impl Lifecycle {
             _ => {}
         }
         self.save_attendance(record);
+        self.save_absences(now, spec, record);
         has_turn
+    }
+
+    /// Most seats are back within a failover's time, and nobody is absent from a lobby that it never came to.
+    fn save_absences(&mut self, now: Time, spec: &MatchSpec, record: &mut RecordBuilder) {
+        let state = &record.state;
+        let expected = match state.phase {
+            _ if now < self.settled_at => SeatSet::EMPTY,
+            Phase::Waiting => self.attendance.seen,
+            Phase::Playing | Phase::Paused => SeatSet::all(self.seats) - state.roster.left,
+            _ => return,
+        };
+        let is_idle = matches!(state.phase, Phase::Waiting | Phase::Paused);
+        let clock = state.clock(spec) + if is_idle { now - self.since } else { Duration::ZERO };
+        self.absences.save(expected - self.attached, clock, now, record);
     }
 
     /// Takes the time since the last tick out of every timer, if this leader has stalled. It could
@@ -340,10 +358,9 @@ impl Lifecycle {
     pub fn discount_stall(&mut self, now: Time, spec: &MatchSpec) {
         let gap = now - std::mem::replace(&mut self.last_tick, now);
         if gap > STALL_MIN + spec.period() {
-            for began in self.away_since.values_mut().chain([&mut self.since]) {
-                *began = now.min(*began + gap);
-            }
-            self.abandoned_from = self.abandoned_from.max(now + RECOVERY_GRACE);
+            self.absences.discount(gap, now);
+            self.since = now.min(self.since + gap);
+            self.recovered_at = now + RECOVERY_GRACE;
             self.settled_at = now + RECONNECT_GRACE;
         }
     }
@@ -421,7 +438,7 @@ impl Lifecycle {
     /// The seats that have had no connection for at least `span`.
     fn away_for(&self, now: Time, span: Duration) -> SeatSet {
         let away = (SeatSet::all(self.seats) - self.attached).iter();
-        away.filter(|&seat| now >= self.settled_at && now - self.away_since[seat] >= span).collect()
+        away.filter(|&seat| now >= self.settled_at && self.absences.of(seat, now) >= span).collect()
     }
 
     /// The seats with a player who has neither left nor asked to.
@@ -475,7 +492,7 @@ impl Lifecycle {
             note_recorded_newcomers(expected - present, record);
             record.add_announcements();
             record.event(Event::Started { present });
-            self.abandoned_from = self.abandoned_from.max(now);
+            self.absences.restart_desertion(now);
         }
         starts
     }
@@ -500,7 +517,7 @@ impl Lifecycle {
         self.save_paused_time(now, record);
         if record.state.officials.has_paused() {
             // Players may walk away while an official holds the match. That is no abandonment.
-            self.abandoned_from = self.abandoned_from.max(now);
+            self.absences.restart_desertion(now);
         }
         let awaited = if ends { SeatSet::EMPTY } else { self.awaited(spec, &record.state) };
         // An official's pause stands until its time is over, in case a failover loses a goodbye.
@@ -583,18 +600,30 @@ impl Lifecycle {
                 false => self.next_review = now,
             }
         }
-        for seat in (gone & playing).iter() {
+        for seat in self.first_to_go(now, gone & playing).iter() {
             self.unanswerable_turns[seat] = 0;
             record.event(Event::Dropped { seat });
         }
         leaving.iter().for_each(|seat| record.event(Event::Left { seat }));
     }
 
+    /// Those of the seats that are `due` to be dropped that this turn drops. The drops that a failover has held back keep
+    /// their order, since the last seat to go is no quitter.
+    fn first_to_go(&mut self, now: Time, due: SeatSet) -> SeatSet {
+        let away = |seat| self.absences.of(seat, now);
+        let longest =
+            due.iter().map(away).max().filter(|_| now < self.settled_at + RECONNECT_GRACE);
+        let is_first = |&seat: &Seat| longest.is_none_or(|it| it <= away(seat) + REVIEW_EVERY);
+        let first = due.iter().filter(is_first).collect();
+        if first != due {
+            self.next_review = now;
+        }
+        first
+    }
+
     fn lagging(&self, spec: &MatchSpec, state: &MatchState) -> SeatSet {
         let is_behind = |seat: &Seat| {
-            // It may have loaded a snapshot of the last turn before it came, and so have had nothing to report.
-            let came_at = state.seating.held_from(*seat).max(state.recorded_turns());
-            let reported = state.reported[*seat].unwrap_or(0).max(came_at);
+            let reported = reported_until(*seat, state);
             let (newest, slack_s) = match state.lagging.contains(*seat) {
                 true => (reported, LAG_LEAVE_S),
                 false => (reported.max(self.lag_from), LAG_ENTER_S),
@@ -620,7 +649,8 @@ impl Lifecycle {
                 && !(state.roster.removed | state.seating.due_after(0) | left_the_parent)
                     .covers(state.no_shows(spec.seats)),
             is_deserted: state.officials.pause.is_none()
-                && now >= self.abandoned_from + limit
+                && now >= self.recovered_at
+                && self.absences.desertion(now) >= limit
                 && self.away_for(now, limit).covers(SeatSet::all(spec.seats) - state.roster.left),
             is_held: state.officials.has_paused() && !self.is_everyone_out(spec, state),
             was_last_exit_chosen: state.roster.was_last_exit_chosen,
@@ -658,6 +688,13 @@ impl Lifecycle {
             record.event(Event::Ended { hashes: hashes.clone() });
         }
     }
+}
+
+/// The turn up to which a seat owes no hash. It may have loaded a snapshot of the last turn before it came, and so have
+/// had nothing to report.
+fn reported_until(seat: Seat, state: &MatchState) -> TurnNumber {
+    let came_at = state.seating.held_from(seat).max(state.recorded_turns());
+    state.reported[seat].unwrap_or(0).max(came_at)
 }
 
 /// Keeps the seats that are ready in time, and are `shut_out`, from ever being no-shows. A rival can hold its goodbye

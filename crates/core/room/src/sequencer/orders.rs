@@ -109,7 +109,10 @@ impl Sequencer {
             }
             Order::Resume { after } => (is_last(after, None), after == officials.pause_orders),
             Order::Remove(seat, generation) => {
-                (state.roster.removed.contains(seat), generation == officials.pass_generation(seat))
+                // A new one counts even if the seat is removed, or an earlier assignment could still fill it.
+                let is_for_now = generation == officials.pass_generation(seat);
+                let counts = is_for_now && !state.is_closed_to_officials();
+                (state.roster.removed.contains(seat) && !counts, is_for_now)
             }
             Order::Reissue { seat, .. }
                 if (state.attendance.leaving | state.roster.left).contains(seat) =>

@@ -485,7 +485,8 @@ fn a_ledger_that_no_match_could_have_written_is_refused() {
     ];
     for (seat, entries) in forgeries {
         let ledger = Some(Ledger([(Seat(seat), entries)].into()));
-        let checked = Registration { ledger, ..Registration::default() }.check(&spec(2));
+        let checked = Registration { ledger: ledger.map(Box::new), ..Registration::default() }
+            .check(&spec(2));
         assert_eq!(checked, Err(RegistrationError::Inherited(Seat(seat))));
     }
 }

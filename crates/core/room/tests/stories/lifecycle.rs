@@ -599,7 +599,7 @@ fn a_failover_puts_abandonment_off_though_everyone_had_been_away_for_a_while() {
 
 #[test]
 fn an_abandoned_match_ends_by_itself_but_later_after_a_failover() {
-    for (fails_over, ticks) in [(false, 50), (true, 350)] {
+    for (fails_over, ticks) in [(false, 50), (true, 300)] {
         let mut table = prompt(MatchSpec { abandon_after_s: 5, ..spec(2) });
         (0..2).for_each(|seat| table.vanish(seat));
         if fails_over {

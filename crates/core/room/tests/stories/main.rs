@@ -20,3 +20,4 @@ mod senders;
 mod sizes;
 mod snapshots;
 mod table;
+mod timers;

@@ -440,3 +440,22 @@ fn by_default_a_match_waits_for_nobody() {
     table.run(400);
     assert_eq!(table.room.turns(), 401);
 }
+
+#[test]
+fn a_repeated_removal_calls_off_an_assignment_that_is_on_its_way() {
+    let mut table = Table::playing(spec(3));
+    table.order(remove(2)).unwrap();
+    table.run(2);
+    let (held_up, again) = (
+        crate::seating::assignment(&table, 1, 2, "dan"),
+        Order::Remove(Seat(2), PassGeneration(1)),
+    );
+    // Each copy of either removal succeeds, and only the first of each counts.
+    [again.clone(), again, remove(2)].into_iter().for_each(|it| table.order(it).unwrap());
+    assert_eq!(table.order(held_up), Err(OrderError::Overtaken));
+    assert_eq!(table.room.pass_generation(Seat(2)), PassGeneration(2));
+    table.sequencer.request_end();
+    table.run(2);
+    assert_eq!(table.order(Order::Remove(Seat(2), PassGeneration(2))), Ok(()));
+    assert_eq!(table.when(|it| matches!(it, Event::Left { .. })).len(), 1);
+}
