@@ -310,6 +310,6 @@ test("a player whose seat a fork refilled does not answer for the newcomer", () 
     const lie = { kind: "diverged", turn, hashes: [{ seat: 1, hash: 9n }] };
     return ruleOn([startedWith(0, 1), [], startedWith(0, 1), lie], { occupants }).both;
   };
-  assert.deepEqual(rule(1), [[false], []]);
+  assert.deepEqual(rule(1), [[false], [1]]);
   assert.deepEqual(rule(2), [[false], [1]]);
 });

@@ -97,8 +97,8 @@ impl Absences {
                         if flag.minority.is_empty() {
                             let (turn, reporters) = (flag.turn, right | wrong);
                             tie = Some(Tie { turn, right: right - wrong, reporters });
-                        } else if !flag.minority.covers(wrong) {
-                            outvoted = outvoted | (flag.minority & right);
+                        } else if flag.minority.covers(right) {
+                            outvoted = outvoted | right;
                         }
                     }
                     Event::Joined { seat } => {
