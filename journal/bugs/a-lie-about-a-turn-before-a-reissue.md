@@ -14,18 +14,17 @@ listed it in the minority with its true first one. The referee took any such sea
 
 ## Fix
 
-- The room ignores what a new pass says of a turn that the old pass had reported.
 - A seat counts as wrongly outvoted only if the majority's hash is false.
 - A seat that leaves after a final tie between its true hash and false ones is no quitter. Its game was told the same as an outvoted one.
 - A fork has none of its parent's reports. So its substitutes, and the players of seats that it filled, answer for what they say of recorded turns.
 
-We considered ignoring every report about a turn before the reissue. A substitute ends a pause for its seat with just those reports, and a
-divergence names it as their sender, so they stay. A lie about the few turns that the old pass never reported is therefore still flagged, and
-the ruling blames nobody for it. It no longer excuses the liar or makes a quitter of its rival.
+We first had the room ignore what a new pass says of a turn that the old one had reported. That broke P17 (divergence flagged), which allows a report to be
+as late as it likes: seed 26 of the simulator's `--officials` showed it. So the lie is still flagged, and the ruling blames nobody for it, since a replay does not
+say which pass sent a hash. It no longer excuses the liar or makes a quitter of its rival.
 
 ## Test
 
-`a_new_pass_cannot_take_back_what_the_old_one_has_reported`, `a_seat_that_has_outvoted_itself_is_still_a_quitter`,
+`a_seat_that_has_outvoted_itself_is_still_a_quitter`,
 `a_seat_that_leaves_once_a_lie_has_put_its_game_out_of_sync_is_no_quitter`, `a_forks_substitute_answers_for_what_it_says_of_the_recorded_turns`.
 
 ## Cost

@@ -137,15 +137,6 @@ impl MatchState {
         turn < self.seating.held_from(seat)
     }
 
-    /// Whether what the seat now says of `turn` is ignored, because that turn was a former occupant's, or a pass that
-    /// has been revoked had reported as far. A referee could not tell which pass a second hash had come from.
-    pub fn has_no_say(&self, seat: Seat, turn: TurnNumber) -> bool {
-        let is_before = |turns: Option<&TurnNumber>| turns.is_some_and(|&it| turn < it);
-        self.came_after(seat, turn)
-            || is_before(self.results.reissued_at.get(&seat))
-                && is_before(self.seating.new_games.get(&seat))
-    }
-
     /// The new games that a leader takes over. Until format 3, only the turns of assignments and reissues are saved.
     pub fn new_games(&self) -> NewGames {
         let assigned = self.seating.tenures.iter().map(|(&seat, it)| (seat, it.from));

@@ -1,8 +1,7 @@
 //! Which player a flagged hash is put down to, when seats change hands.
 
-use crate::table::{TRUE, Table, claim, seats, spec};
+use crate::table::{TRUE, Table, seats, spec};
 use ironfield_core_room::Order;
-use ironfield_protocol::client::Action;
 use ironfield_protocol::registration::Policy;
 use ironfield_protocol::{PassGeneration, Seat, SeatSet, TurnNumber};
 
@@ -70,28 +69,5 @@ fn a_substitute_that_gives_a_second_hash_does_not_take_over_its_forerunners_firs
     table.run(1000);
     substitute(&mut table, "max");
     table.report(1, 10, 666);
-    table.report(2, 10, 667);
     assert_eq!(senders(&mut table, 10), ["player 0", "player 1", "player 2"]);
-}
-
-/// A referee could not tell whose lie it was, so it would cost the liar nothing.
-#[test]
-fn a_new_pass_cannot_take_back_what_the_old_one_has_reported() {
-    for player in ["player 1", "max"] {
-        let mut table = playing();
-        table.report(1, 160, TRUE);
-        substitute(&mut table, player);
-        for _ in 0..2 {
-            table.report(1, 160, 666);
-            table.act(1, Action::Vouch(claim(160, 666, b"")));
-            table.sequencer.act_by_standby(Seat(1), Action::Report { turn: 20, hash: 6.into() });
-            table.run(20);
-            table.fail_over();
-            table.seat_everyone();
-        }
-        assert_eq!(table.flagged(), [0; 0], "{player}");
-        table.report(1, 180, 666);
-        table.run(20);
-        assert_eq!(table.flagged(), [180], "{player}");
-    }
 }
