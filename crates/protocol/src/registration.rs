@@ -7,7 +7,7 @@ use crate::api::Relative;
 use crate::format::{OptionalSince, Since};
 use crate::ledger::{Ledger, LedgerEntry, SeatChange};
 use crate::limits::OUTCOME_BYTES_MAX;
-use crate::{MatchSpec, Occupant, Outcome, Seat, SeatSet, TurnNumber};
+use crate::{MatchSpec, Occupant, Outcome, Seat, SeatSet, TurnNumber, WonSnapshot};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -36,7 +36,11 @@ pub struct Registration {
     /// The ledger that the match begins with. The fields above are what it adds up to. An entry of an earlier format
     /// lacks it on every replica.
     #[serde(default, with = "OptionalSince::<4>")]
-    pub ledger: Option<Ledger>,
+    pub ledger: Option<Box<Ledger>>,
+    /// The snapshots that the players of the recorded turns may have loaded. An entry of an earlier format lacks them on
+    /// every replica.
+    #[serde(default, with = "OptionalSince::<5>")]
+    pub recorded_snapshots: Vec<WonSnapshot>,
 }
 
 /// What a seat takes over from the match whose turns it begins with, and those turns do not say.

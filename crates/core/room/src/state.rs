@@ -12,9 +12,10 @@ use crate::saves::Saves;
 use crate::seating::{Handover, Seating};
 use crate::size;
 use crate::snapshot_vote::SnapshotVotes;
+use crate::timers::Timers;
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::api::{Phase, Presence};
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, Since};
 use ironfield_protocol::ledger::SeatChange;
 use ironfield_protocol::registration::Policy;
 use ironfield_protocol::turn::{EndReason, Event, Input};
@@ -62,7 +63,7 @@ pub(crate) struct MatchState {
     pub link: Link,
     /// For each seat, the number of its newest input that is in a turn.
     pub last_seq: PerSeat<Option<InputSeq>>,
-    /// For each seat, how many bytes of the turns since `Started` are its inputs.
+    /// For each seat, how many bytes of the turns are its inputs. Before format 5, recorded turns did not count.
     pub input_bytes: PerSeat<u32>,
     /// For each seat, the newest turn that it has reported a hash for.
     pub reported: PerSeat<Option<TurnNumber>>,
@@ -97,6 +98,8 @@ pub(crate) struct MatchState {
     pub announcements: Announcements,
     /// Most matches have no divergence, and so need no space for this.
     pub postmortems: Option<Box<Postmortems>>,
+    #[serde(default, with = "Since::<5>")]
+    pub timers: Timers,
 }
 
 impl MatchState {
@@ -130,6 +133,7 @@ impl MatchState {
             seating: Seating::default(),
             announcements: Announcements::default(),
             postmortems: None,
+            timers: Timers::default(),
         }
     }
 
@@ -155,11 +159,9 @@ impl MatchState {
                 let news = (now.leaving - before.leaving) | (now.finished - before.finished);
                 news.iter().for_each(|seat| self.note_leaver(seat, format));
             }
-            Note::Idled { ms } if self.officials.pause.is_some() => self.officials.spend_pause(ms),
-            Note::Idled { ms } if self.phase == Phase::Paused => {
-                self.paused_ms = self.paused_ms.saturating_add(ms);
-            }
-            Note::Idled { ms } => self.waited_ms = self.waited_ms.saturating_add(ms),
+            Note::Idled { ms } => self.idle(ms, format),
+            Note::Away(_, seat, since_ms) => _ = self.timers.away_since_ms.insert(seat, since_ms),
+            Note::DesertedFrom(_, ms) => self.timers.deserted_from_ms = Some(ms),
             Note::Reported(_) | Note::Uncompared(_) => {}
             Note::League(note) => {
                 self.league_note(note, format);
@@ -202,7 +204,21 @@ impl MatchState {
             Note::Due(seat, turn) => self.seating.set_due(seat, turn),
             Note::Senders(_, it) => self.postmortems.get_or_insert_default().note_senders(*it),
             Note::Unjudged(_) => self.results.has_unjudged_reports = true,
-            Note::FirstSeq(seat, seq) => self.first_seq[seat] = Some(seq),
+            Note::FirstSeq(seat, seq) => {
+                self.first_seq[seat] = Some(seq);
+                self.timers.away_since_ms.remove(&seat);
+            }
+        }
+    }
+
+    fn idle(&mut self, ms: u32, format: Format) {
+        if format >= Format(5) {
+            self.timers.idled_ms = self.timers.idled_ms.saturating_add(ms.into());
+        }
+        match self.phase {
+            _ if self.officials.pause.is_some() => self.officials.spend_pause(ms),
+            Phase::Paused => self.paused_ms = self.paused_ms.saturating_add(ms),
+            _ => self.waited_ms = self.waited_ms.saturating_add(ms),
         }
     }
 
@@ -270,7 +286,9 @@ impl MatchState {
         match *event {
             Event::Started { .. } => {
                 self.phase = Phase::Playing;
-                self.input_bytes = PerSeat::default();
+                if format < Format(5) {
+                    self.input_bytes = PerSeat::default();
+                }
                 self.absent_at.values_mut().for_each(|at| *at = Some(self.turns));
             }
             Event::Joined { .. } | Event::Left { .. } => {}
@@ -282,16 +300,18 @@ impl MatchState {
                 self.await_the_absent_if_ordered();
             }
             Event::Resumed => self.phase = Phase::Playing,
-            Event::SnapshotDue => self.snapshot_due = true,
+            Event::SnapshotDue => {
+                self.snapshot_due = true;
+                self.results.shows_digests |= format >= Format(5);
+            }
             Event::Diverged(ref flag) => {
                 self.snapshot_votes.withdrawals.flagged(flag);
                 self.seating.note_flag(flag);
                 // The flags of a recorded log are about other players.
-                if format >= Format(4)
-                    && !flag.minority.is_empty()
-                    && self.results.started_unix_s.is_some()
-                {
-                    self.postmortems.get_or_insert_default().flag_bytes.charge(flag);
+                let is_own = self.results.started_unix_s.is_some();
+                if !flag.minority.is_empty() && format >= Format(if is_own { 4 } else { 5 }) {
+                    let payers = if is_own { flag.minority } else { SeatSet::EMPTY };
+                    self.postmortems.get_or_insert_default().flag_bytes.charge(flag, payers);
                 }
             }
             Event::Ending { reason } => {
@@ -304,6 +324,9 @@ impl MatchState {
             }
             Event::Assigned { seat, .. } => {
                 self.seating.note_assigned(seat, self.turns);
+                if format >= Format(5) {
+                    self.seating.excuse_input_bytes(seat, self.input_bytes[seat]);
+                }
                 self.announcements.note_in_turn();
             }
             Event::BackendInput { .. } => self.announcements.note_in_turn(),
