@@ -79,6 +79,9 @@ before the first release.
 | [history](history.md) | A year of history goes to PostgreSQL, and the archive is listed once in each retention. |
 | [search](search.md) | A search scans an index that can be made again from the statuses. |
 | [streaming-replays](streaming-replays.md) | Replays move through temporary files, in bounded memory. |
+| [repeated-rescues](repeated-rescues.md) | A rescue is repeated until its copy has stood still. |
+| [two-dates](two-dates.md) | An object expires only by both the store's date and the hosts'. |
+| [cures-that-change-turns](cures-that-change-turns.md) | Five cures for known issues, and the counter-example to each. |
 
 ## The edge and its clients
 
@@ -130,6 +133,7 @@ before the first release.
 | [platforms](platforms.md) | Zig builds every desktop's library on Linux, and one match is played from the packages. |
 | [local-play](local-play.md) | A local match runs the servers' own room, and a bad network is imitated inside the session. |
 | [hidden-tabs](hidden-tabs.md) | In a hidden tab, a worker keeps time for the client and the runner. |
+| [overload-at-the-door](overload-at-the-door.md) | An overloaded edge keeps its players, and refuses new callers for almost nothing. |
 
 ## Matches and the API
 
@@ -165,6 +169,8 @@ before the first release.
 | [season](season.md) | Results and officials use only the events that shipped clients know. |
 | [endings](endings.md) | One table ends a match, and an outcome is judged at its own turn. |
 | [scopes](scopes.md) | API keys have three nested scopes, and every change is logged with its key. |
+| [listener](listener.md) | Every HTTP port has the same guards against callers with no key. |
+| [what-a-fork-keeps](what-a-fork-keeps.md) | One pattern names every field that a fork keeps, resets or dates. |
 
 ## Performance and deployment
 

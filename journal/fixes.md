@@ -2,6 +2,87 @@
 
 These lists were in the changelog, and keep the words of their time, which [the glossary](../docs/glossary.md) maps to today's. [bugs/](bugs) has the causes and the tests.
 
+## In 0.5
+
+- [One damaged piece cost a rescue every later turn](bugs/a-damaged-piece-cost-a-rescue-every-later-turn.md).
+- [A drain counted a learner as a voter](bugs/a-drain-counted-a-learner.md).
+- [A C# serialiser that threw was vouched for as an empty state](bugs/a-failed-serialiser-was-vouched-for.md).
+- [A fast clock made readers wait for batches that had expired](bugs/a-fast-clock-made-readers-wait-for-expired-batches.md).
+- [A force-close deleted its group's live copy unread](bugs/a-force-close-deleted-the-live-copy-unread.md).
+- [A fork blamed a forgery's victim, who had left its parent](bugs/a-fork-blamed-a-forgerys-victim-who-had-left.md).
+- [A fork of a fork blamed a player who had only loaded a forged snapshot](bugs/a-fork-of-a-fork-blamed-a-forgerys-loader.md).
+- [One seat withdrew a fork's first snapshot, and nothing was flagged](bugs/a-forks-first-snapshot-was-withdrawn-unseen.md).
+- [A fork stayed paused for a player who was back](bugs/a-forks-pause-waited-for-a-report-of-no-turn.md).
+- [A smooth fork's timeline had its parent's no-show](bugs/a-forks-timeline-had-its-parents-no-show.md).
+- [A full store was never swept](bugs/a-full-store-was-never-swept.md).
+- [A late write of each high-water mark hid backups](bugs/a-late-high-water-mark-hid-backups.md).
+- [A removal that was held up ousted a host that had returned](bugs/a-late-removal-ousted-a-returned-host.md).
+- [A cheat quit without a forfeit, by lying about a turn before its reissue](bugs/a-lie-about-a-turn-before-a-reissue.md).
+- [A local match promised a reload, and did not end if its bot was closed](bugs/a-local-match-promised-a-reload-and-never-ended.md).
+- [A lost cell's last results missed the feed and searches](bugs/a-lost-cells-last-results-missed-the-feed.md).
+- [A lost key group was replaced without a word](bugs/a-lost-key-group-was-replaced-unasked.md).
+- [A fork with `"players": []` gave an open seat a phantom player, and could keep names](bugs/a-nameless-fork-lost-an-open-seat.md).
+- [A new cell trusted a restored etcd, and made matches twice](bugs/a-new-cell-trusted-a-restored-etcd.md).
+- [Each new leader began every absence again, so a quitter could escape its forfeit](bugs/a-new-leader-began-each-absence-again.md).
+- [A node held at format 3 showed defaults for another cell's match](bugs/a-node-held-at-format-3-showed-defaults.md).
+- [Every replay got a 404 after a move to a prefix with `ñ` or `~`](bugs/a-prefix-was-percent-encoded.md).
+- [A cell that was refused for its number had already written to the real cell's archive](bugs/a-refused-cell-wrote-to-anothers-archive.md).
+- [A no-show forfeited in a fork, though its substitute had come](bugs/a-relieved-no-show-forfeited-in-a-fork.md).
+- [A replaced replica force-closed a group that had two intact disks](bugs/a-replaced-replica-force-closed-a-group.md).
+- [A rescue made a batch that was too large to store](bugs/a-rescue-made-a-batch-too-large-to-store.md).
+- [A search called itself complete during a rescue](bugs/a-search-was-complete-during-a-rescue.md).
+- [A second successor deleted replays that the first would have kept](bugs/a-second-heir-forgot-the-firsts-retention.md).
+- [A second import reached no reader and no search](bugs/a-second-import-reached-no-reader.md).
+- [A second look at a lost cell deleted its live copies unread](bugs/a-second-look-deleted-live-copies-unread.md).
+- [A host that started beside a slow store never used it](bugs/a-slow-store-was-never-used.md).
+- [A store that lost its last seconds went unnoticed](bugs/a-store-lost-its-last-seconds.md).
+- [Archived matches got a 404 while an emptied store was copied back](bugs/a-store-that-was-being-copied-back-denied-matches.md).
+- [A store's wrong date expired fresh results and replays](bugs/a-stores-wrong-date-expired-fresh-results.md).
+- [A successor gave 404 for a retired cell's matches that a restored store had lost](bugs/a-successor-denied-what-a-restore-had-lost.md).
+- [A timeline had no finding for a seat that the match paused for, and dropped](bugs/a-timeline-missed-a-seat-that-was-dropped.md).
+- [`accept-archive` was undone by a late write, by itself at another host, or said that nothing had changed](bugs/accept-archive-was-undone.md).
+- [`accept-loss` force-closed groups beside a destroyed machine](bugs/accept-loss-force-closed-groups.md).
+- [Fix](bugs/an-abort-kept-a-replaced-turn.md).
+- [At an abort, waiting inputs got no notice](bugs/an-abort-said-nothing-of-waiting-inputs.md).
+- [An aborted match had the replay of an ended one](bugs/an-aborted-match-had-the-replay-of-an-ended-one.md).
+- [An `assign` undid a later `remove` that was answered](bugs/an-assignment-undid-a-repeated-removal.md).
+- [A cell of 0.3 was closed without a wait for its keys](bugs/an-old-cell-was-closed-without-waiting-for-its-keys.md).
+- [After the datagram key was retired, games lost their standbys and each failover took over 2 s](bugs/an-old-connection-hid-a-retired-datagram-key.md).
+- [After a move in format 3, a host of 0.3 never passed `health`](bugs/an-old-host-waited-for-a-read-back.md).
+- [An overloaded UDP edge served nobody](bugs/an-overloaded-udp-edge-served-nobody.md).
+- [A browser that uploaded a snapshot was disconnected](bugs/an-upload-made-one-long-message.md).
+- [In format 3, backups passed beside a missing or stale mark](bugs/backups-passed-in-format-3.md).
+- [A browser with WebTransport did not notice that its WebSocket was dead](bugs/copies-hid-a-dead-websocket.md).
+- [`destroyed --machine` did nothing, with status 0, at a host that had just started](bugs/destroyed-did-nothing-at-a-new-host.md).
+- [`destroyed` was accepted for a machine that other hosts were in contact with](bugs/destroyed-was-believed-beside-a-running-gateway.md).
+- [`ironfield dev` served a caller who had no key with the operator's](bugs/dev-lent-its-key.md).
+- [Each new leader made an input that named a far turn wait for another second](bugs/each-new-leader-made-a-far-input-wait-again.md).
+- [The export skipped results for good if its tables were emptied while it waited](bugs/export-skipped-results-after-its-cursor-vanished.md).
+- [In format 3, `decommission` lost the matches of two hosts that were cut off in turn](bugs/format-3-removed-hosts-that-had-met-again.md).
+- [One address with no ticket locked everybody out of WebTransport](bugs/hang-ups-filled-webtransport.md).
+- [`health --all` passed though the store or a whole cell had missed a step of a rotation](bugs/health-missed-the-stores-keys.md).
+- [After the archive had moved, two nodes got the same id](bugs/ids-began-again-after-a-move.md).
+- [A joining node sent the operator's key to a server outside the cluster](bugs/join-trusted-the-games-issuers.md).
+- [Hosts that had joined kept a retention that had been removed](bugs/joined-hosts-kept-a-removed-retention.md).
+- [A state of over 37 MiB killed a TypeScript player](bugs/large-states-wrapped-in-32-bits.md).
+- [Hosts deleted the last copies of matches while they reported the store as emptied](bugs/last-copies-released-beside-an-emptied-store.md).
+- [Machine images from before an upgrade passed for a power cut](bugs/old-images-passed-for-a-power-cut.md).
+- [One spectator made a cell refuse every match](bugs/one-spectator-made-a-cell-refuse-matches.md).
+- [A game with its own sockets was never told that it could not join](bugs/own-sockets-never-heard-of-a-failed-join.md).
+- [One seat's padding ended a fork, or kept a match from being forked](bugs/padding-in-a-parent-ended-its-fork.md).
+- [Pages of long-lived matches took gigabytes of a host, and stopped the export for good](bugs/pages-were-bounded-by-seats.md).
+- [One address with no key held up a node's API by asking for its public files](bugs/public-files-held-the-api-up.md).
+- [A retired key still overwrote the archive, through a write that it had begun](bugs/retired-key-finished-a-write.md).
+- [The clients of one process trapped once their states came to 4 GiB](bugs/saved-states-filled-webassemblys-memory.md).
+- [The store's log let its reader sign any request, and anybody could fill it](bugs/stores-log-gave-signatures-away.md).
+- [A caller with no key took gigabytes of the store's memory](bugs/strangers-took-the-stores-memory.md).
+- [The Helm chart misread values, and so shortened a retention](bugs/the-chart-misread-values.md).
+- [The export read its keys only once](bugs/the-export-read-its-keys-once.md).
+- [The largest match's replay lost its ledger, and so its removals](bugs/the-largest-replay-lost-its-ledger.md).
+- [The TypeScript SDK aborted Node 20](bugs/the-sdk-aborted-node-20.md).
+- [A cell with the wrong store became a lost cell's successor](bugs/the-wrong-cell-became-a-lost-cells-heir.md).
+- [A timeline and a fork got a 404 for a match that exists](bugs/two-404s-for-matches-that-exist.md).
+
 ## In 0.4
 
 - A timeline no longer blames an edge for a player's restart, after a fault in the lobby or a row of silences too brief to stall anybody.
