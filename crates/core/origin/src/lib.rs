@@ -36,6 +36,10 @@ const BROADCASTS_MAX: usize = 256;
 /// The most that one origin sends, so that no flood of requests crowds turns off its machine's link.
 const BYTES_PER_S: u32 = 32 << 20;
 
+/// The rate at which an origin fetches again the snapshots that it has offered and dropped. It is less than it sends,
+/// so that each is sent before the next few push it out.
+const REFETCHED_BYTES_PER_S: u32 = BYTES_PER_S / 2;
+
 /// The driver's number for one HTTP request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RequestId(pub u64);
@@ -80,6 +84,7 @@ struct Context {
     serial: u64,
     files: Files,
     allowance: Allowance,
+    refetching: Allowance,
     effects: VecDeque<Effect>,
 }
 
@@ -99,6 +104,7 @@ impl Origin {
             serial: seed,
             files: Files::default(),
             allowance: Allowance::new(BYTES_PER_S),
+            refetching: Allowance::new(REFETCHED_BYTES_PER_S),
             effects: VecDeque::new(),
         };
         Origin { broadcasts: BTreeMap::new(), cx }

@@ -39,10 +39,13 @@ impl Tail {
 
     /// How many turns the head of a live match names, or `None` until this has caught up.
     pub fn head(&mut self, now: Time, spec: &MatchSpec) -> Option<TurnNumber> {
-        let is_quiet = now - self.moved_at > spec.period() + QUIET_AFTER;
-        let odd = if is_quiet { 0 } else { self.next % step(spec) };
+        let odd = if self.is_quiet(now, spec) { 0 } else { self.next % step(spec) };
         self.named = self.named.max(self.next - odd);
         (self.next >= self.awaited).then_some(self.named)
+    }
+
+    pub fn is_quiet(&self, now: Time, spec: &MatchSpec) -> bool {
+        now - self.moved_at > spec.period() + QUIET_AFTER
     }
 
     /// The contents of a chunk, if all its turns are here.

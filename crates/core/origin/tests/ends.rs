@@ -29,6 +29,8 @@ struct Rig {
     last_status: u16,
     /// Whether the edge finds the turns within the delay to be lost.
     has_lost_turns: bool,
+    /// Whether the edge says nothing at all, as for a match of a lost cell.
+    is_silent: bool,
 }
 
 impl Rig {
@@ -45,6 +47,7 @@ impl Rig {
             no_replay: None,
             last_status: 0,
             has_lost_turns: false,
+            is_silent: false,
         }
     }
 
@@ -93,7 +96,7 @@ impl Rig {
         for _ in 0..60 {
             while let Some(effect) = self.origin.next_effect() {
                 match effect {
-                    Effect::Dial(view, hello) => self.greet(view, &hello),
+                    Effect::Dial(view, hello) if !self.is_silent => self.greet(view, &hello),
                     Effect::FindReplay(id) => {
                         let Rig { stage, is_archived, .. } = *self;
                         let replay =
@@ -174,4 +177,16 @@ fn a_match_whose_turns_are_lost_is_not_called_live_until_they_are_back() {
     rig.has_lost_turns = false;
     rig.head();
     assert_eq!(rig.head().map(|it| (it.turns, it.stage)), Some((TURNS, Stage::CutOff)));
+}
+
+#[test]
+fn a_lone_viewer_learns_of_an_abort_though_the_edge_never_answers_for_its_match() {
+    let mut rig = Rig { is_silent: true, is_archived: true, ..Rig::new(Stage::CutOff, 0) };
+    rig.head();
+    for stage in [Stage::CutOff, Stage::CutOff, Stage::Ended] {
+        // The viewer comes back after the last answer has expired.
+        rig.now += Duration::from_secs(1);
+        rig.stage = stage;
+        assert_eq!(rig.head().map(|it| it.stage), Some(stage));
+    }
 }

@@ -49,5 +49,6 @@ pub use room::{PreloadError, Room};
 pub use saves::heritable;
 pub use sequencer::{
     ArchiveNeeds, Evidence, ReportScan, RoomEffect, ScanResult, Sequencer, UploadPolicy,
+    upload_awaited_for,
 };
 pub use snapshot::{CheckedSnapshot, check_snapshot};

@@ -28,6 +28,7 @@ mod uploads;
 pub use archive_writes::ArchiveNeeds;
 pub use evidence::Evidence;
 pub use report_scan::{ReportScan, ScanResult};
+pub use snapshot_requests::upload_awaited_for;
 
 use crate::record::{LeagueNote, Note};
 use crate::{EvidenceId, Room, snapshot_vote};
@@ -573,7 +574,7 @@ impl Sequencer {
     }
 
     /// Gives up uploads until those of `rooms` hold no more than `len_max` bytes, and returns how many
-    /// they then hold. Those that have held most for longest go first.
+    /// they then hold. Spare uploads of a snapshot go first, and then those that are furthest from their end.
     pub fn shed_uploads(rooms: &mut [&mut Sequencer], now: Time, len_max: u32) -> u32 {
         let (mut len, mut burdens) = (0u32, Vec::new());
         for (at, room) in rooms.iter().enumerate() {

@@ -160,6 +160,7 @@ fn rpcs() -> Vec<Route> {
         route::<matches::search::rpcs::SearchStore>(),
         route::<admin::dead_hosts::Destroyed>(),
         route::<admin::joining::Join>(),
+        route::<matches::create::disk_room::FindShortDisk>(),
         transfer::<matches::archive::peers::KeepAside>(),
         transfer::<matches::replays::Assemble>(),
         transfer::<matches::replays::Download>(),

@@ -29,6 +29,7 @@ mod workers;
 pub use archive::{ArchiveJob, CopyJob, EvidenceJob, Question, Receipt};
 pub use detached::Detached;
 pub use handle::Handle;
+pub use monitor::free_bytes;
 pub use tuning::Tuning;
 
 use ironfield_core_host::{Host, Marker, Restored};

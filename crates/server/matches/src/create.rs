@@ -1,6 +1,7 @@
 //! Creates a match. [`Creation`] makes the decisions; this module checks the request, carries out
 //! each step over the network, and loads the recorded turns if there are any.
 
+pub mod disk_room;
 mod introductions;
 
 use crate::matches::Matches;
@@ -9,6 +10,7 @@ use crate::recorded::{Piece, Recorded};
 use crate::saves::rpcs::EnsureUpgraded;
 use crate::seed::Seed;
 use crate::status::Inspect;
+use disk_room::Checks;
 use futures_util::future::join_all;
 use ironfield_core_control::admission::demand::{Demand, RequestId};
 use ironfield_core_host::{
@@ -243,11 +245,16 @@ impl Matches {
     ) -> Result<MatchStatus> {
         let id = status.id;
         let Some(log) = log else { return Ok(status) };
-        let mut pieces = log.pieces().await?;
+        let (mut pieces, mut left, mut checks) =
+            (log.pieces().await?, log.bytes, Checks::default());
         while status.room.phase == Phase::Loading {
             let (Piece { turns, end, is_last }, rest) = pieces.next().await?;
             pieces = rest;
+            left = left.saturating_sub(turns.len() as u64);
             if is_last || status.room.turns < end {
+                if checks.is_due(left) {
+                    self.ensure_disk_room(&status, left + turns.len() as u64).await?;
+                }
                 let preload =
                     AtLeader(Call::Preload { id, turns, last: is_last && then == Loading::Ends });
                 status = status_in(self.call_cell(id.cell(), &preload).await??)?;

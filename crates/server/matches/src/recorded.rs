@@ -19,6 +19,8 @@ const PREFIX_MAX: usize = 5;
 /// A replay that is known to be sound, and how much of it to resume from.
 pub struct Recorded {
     file: Blob,
+    /// The size of the turns to resume from.
+    pub bytes: u64,
     pub header: Header,
     pub heritage: Heritage,
     /// Whether the file says that its match was sealed.
@@ -72,6 +74,7 @@ impl Recorded {
             return Err(Error::new(ProblemCode::TooLarge, message));
         }
         Ok(Recorded {
+            bytes: (bytes + piece.len()) as u64,
             file,
             header,
             heritage,

@@ -4,6 +4,7 @@ use crate::api::call::{Health, Refusal};
 use crate::cell::incarnation::Incarnation;
 use crate::cell::{Cell, Peer};
 use crate::interface::Member;
+use crate::raft::consensus::Consensus;
 use crate::raft::members::{Members, REPLICAS};
 use fastrand::Rng;
 use ironfield_protocol::{NodeId, Time};
@@ -234,6 +235,19 @@ fn closeness(cell: &Cell, beside: &[NodeId], host: &Member) -> Option<(bool, boo
         && !fills_a_zone
         && (!shares_machine || machines().len() < REPLICAS);
     is_allowed.then_some((shares_machine, shares_zone))
+}
+
+/// Whether a group's replicas can take more. A host that `is_full` counts against that only while it keeps up with
+/// the group, or if no majority has room.
+pub fn replicas_have_room(
+    consensus: &Consensus,
+    now: Time,
+    is_full: impl Fn(NodeId) -> bool,
+) -> bool {
+    let would_overflow = |host| is_full(host) && consensus.keeps_up(host, now);
+    let with_room = consensus.members.voters.iter().filter(|&&host| !is_full(host));
+    !consensus.members.all().any(would_overflow)
+        && with_room.count() >= consensus.members.majority()
 }
 
 #[cfg(test)]

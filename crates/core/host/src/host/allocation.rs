@@ -99,7 +99,9 @@ impl Host {
                 && !leader.is_disbanding()
                 && group.state.len() < HELD_PER_PLACE_MAX * places
                 && group.consensus.log().checkpoint.segments.len() < SEGMENTS_PINNED_MAX
-                && self.replicas_have_room(group)
+                && placement::replicas_have_room(&group.consensus, self.cx.now, |it| {
+                    self.cx.cell.is_full(it)
+                })
                 && !self.is_only_across_a_rift(group);
             is_open.then_some((leader.load(), group.consensus.group))
         });
@@ -112,16 +114,6 @@ impl Host {
         let others = || consensus.members.voters.iter().copied().filter(|&it| it != cell.me);
         others().any(|it| cell.has_rift_with(it))
             && !others().any(|it| !cell.has_rift_with(it) && consensus.keeps_up(it, self.cx.now))
-    }
-
-    /// Whether the group's replicas can take one more room. A full host counts against it only
-    /// while it keeps up with the group, or if no majority has room.
-    fn replicas_have_room(&self, group: &Group) -> bool {
-        let (consensus, cell) = (&group.consensus, &self.cx.cell);
-        let would_overflow = |host| cell.is_full(host) && consensus.keeps_up(host, self.cx.now);
-        let with_room = consensus.members.voters.iter().filter(|&&host| !cell.is_full(host));
-        !consensus.members.all().any(would_overflow)
-            && with_room.count() >= consensus.members.majority()
     }
 
     /// Founds as many groups as the waiting calls need. Returns false if none is being founded and

@@ -6,7 +6,7 @@ use crate::host::state::Host;
 impl Host {
     /// Tells the rooms that have got space for a snapshot, and begins the writes that may begin.
     pub(super) fn run_uploader(&mut self) {
-        while let Some(room) = self.cx.uploader.saves.grant() {
+        while let Some(room) = self.cx.uploader.saves.grant(self.cx.now) {
             self.tell_sequencer(room, None, |sequencer, _| sequencer.archive_reserved());
         }
         self.cx.uploader.begin_writes(self.cx.now, &mut self.cx.out);

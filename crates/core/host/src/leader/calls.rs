@@ -2,6 +2,7 @@
 //! is saved. So a leader that has been deposed, and does not know it yet, answers none.
 
 use crate::api::call::{Call, CallId, LABEL_BYTES_MAX, Refusal, Reply};
+use crate::cell::placement::replicas_have_room;
 use crate::feeds::Feed;
 use crate::group::command::{self, Command, Slot};
 use crate::group::idempotency::TiedKey;
@@ -166,6 +167,7 @@ impl Leading<'_> {
                 (Ok(()), _) => (None, Operation::Ordered(id)),
                 (Err(refusal), _) => (None, Operation::Refuse(refusal)),
             },
+            Call::Preload { id, .. } if self.has_no_room_to_load(id) => return Err(Refusal::Full),
             Call::Preload { id, ref turns, last } => {
                 (Some(Command::Preload { id, turns, last }), Operation::Status(id))
             }
@@ -196,6 +198,14 @@ impl Leading<'_> {
             None => self.leader.waiters.unconfirmed.push(waiter),
         }
         Ok(())
+    }
+
+    /// Whether more of a match's recorded turns would go into the reserve of a disk. They come fast enough to fill it
+    /// within seconds, and a full disk cannot free itself.
+    fn has_no_room_to_load(&self, id: MatchId) -> bool {
+        let is_full = |host| self.cx.cell.refuses_writes(host);
+        self.state.find(id).is_ok_and(|(_, hosted)| hosted.loading)
+            && !replicas_have_room(self.consensus, self.cx.now, is_full)
     }
 
     /// What must be saved before anyone hears that a lost match is cut off. A retry of its creation would

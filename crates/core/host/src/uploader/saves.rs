@@ -2,12 +2,15 @@
 //!
 //! A room *reserves* space before it asks a seat for a snapshot. The bytes are then *pinned* here until they are
 //! written, so no seat uploads them twice. A match has at most one snapshot that waits, and one write under way.
+//!
+//! A reservation rests on a seat's word, and the seat may then upload as slowly as it can. So a request is not kept
+//! waiting by one that has been held for longer than the request's own upload should take, nor by larger requests.
 
 use super::backoff::Writer;
 use crate::interface::{Job, SnapshotTask};
 use crate::outbox::Outbox;
 use bytes::Bytes;
-use ironfield_core_room::ArchiveNeeds;
+use ironfield_core_room::{ArchiveNeeds, upload_awaited_for};
 use ironfield_protocol::{MatchId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -28,19 +31,25 @@ pub struct Saves {
     reservations: BTreeMap<MatchId, Reservation>,
     /// For each budget, the reservations that wait for space in it, the oldest first.
     queues: [BTreeSet<(Time, MatchId)>; 2],
+    /// The same, the smallest first.
+    by_len: [BTreeSet<(usize, Time, MatchId)>; 2],
+    /// For each budget, the lengths of the granted reservations, the oldest first.
+    granted: [BTreeMap<(Time, MatchId), usize>; 2],
     pinned: BTreeMap<MatchId, Pinned>,
     /// The pinned snapshots, in the order in which they are due.
     due: BTreeSet<(Time, MatchId)>,
     writes: BTreeMap<MatchId, Pinned>,
     /// For each budget, the bytes that are reserved, pinned or being written.
     used: [usize; 2],
+    /// How many of those are only reserved.
+    reserved: [usize; 2],
 }
 
 #[derive(Clone, Copy)]
 struct Reservation {
     len: usize,
     since: Time,
-    is_granted: bool,
+    granted_at: Option<Time>,
 }
 
 struct Pinned {
@@ -56,40 +65,63 @@ impl Saves {
     /// [`grant`](Self::grant). It replaces the room's last request, and keeps that one's place only if it was still
     /// waiting. Otherwise a room whose uploads keep failing would hold its space for ever.
     pub fn reserve(&mut self, now: Time, room: MatchId, len: usize) -> bool {
-        let waiting = self.unreserve(room).filter(|it| !it.is_granted);
+        let waiting = self.unreserve(room).filter(|it| it.granted_at.is_none());
         let (since, budget) = (waiting.map_or(now, |it| it.since), budget_of(len));
-        self.reservations.insert(room, Reservation { len, since, is_granted: false });
+        self.reservations.insert(room, Reservation { len, since, granted_at: None });
         self.queues[budget].insert((since, room));
-        self.queues[budget].first() == Some(&(since, room)) && self.grant_in(budget).is_some()
+        self.by_len[budget].insert((len, since, room));
+        self.queues[budget].first() == Some(&(since, room)) && self.try_grant(now, room)
     }
 
-    /// Grants the next request that fits, and returns its room.
-    pub fn grant(&mut self) -> Option<MatchId> {
-        (0..BUDGETS.len()).find_map(|budget| self.grant_in(budget))
+    /// Grants the oldest request if that fits, or else the smallest, and returns its room.
+    pub fn grant(&mut self, now: Time) -> Option<MatchId> {
+        (0..BUDGETS.len()).find_map(|budget| {
+            let (&(_, oldest), &(.., smallest)) =
+                self.queues[budget].first().zip(self.by_len[budget].first())?;
+            [oldest, smallest].into_iter().find(|&room| self.try_grant(now, room))
+        })
     }
 
-    fn grant_in(&mut self, budget: usize) -> Option<MatchId> {
-        let &(_, room) = self.queues[budget].first()?;
-        let (reservation, used) = (self.reservations.get_mut(&room)?, &mut self.used[budget]);
-        if *used > 0 && *used + reservation.len > BUDGETS[budget] {
-            return None;
+    fn try_grant(&mut self, now: Time, room: MatchId) -> bool {
+        let Some(reservation) = self.reservations.get_mut(&room) else { return false };
+        let Reservation { len, since, .. } = *reservation;
+        let (budget, patience) = (budget_of(len), upload_awaited_for(len as u32));
+        let overdue = self.granted[budget].iter().take_while(|((at, _), _)| now - *at > patience);
+        let used = self.used[budget] - overdue.map(|(_, len)| len).sum::<usize>();
+        if used > 0 && used + len > BUDGETS[budget] {
+            return false;
         }
-        (*used, reservation.is_granted) = (*used + reservation.len, true);
-        self.queues[budget].pop_first();
-        Some(room)
+        reservation.granted_at = Some(now);
+        self.queues[budget].remove(&(since, room));
+        self.by_len[budget].remove(&(len, since, room));
+        self.granted[budget].insert((now, room), len);
+        self.used[budget] += len;
+        self.reserved[budget] += len;
+        true
     }
 
     /// Ends a room's reservation, and returns it.
     fn unreserve(&mut self, room: MatchId) -> Option<Reservation> {
-        let ended @ Reservation { len, since, is_granted } = self.reservations.remove(&room)?;
-        self.queues[budget_of(len)].remove(&(since, room));
-        self.used[budget_of(len)] -= if is_granted { len } else { 0 };
+        let ended @ Reservation { len, since, granted_at } = self.reservations.remove(&room)?;
+        let budget = budget_of(len);
+        self.queues[budget].remove(&(since, room));
+        self.by_len[budget].remove(&(len, since, room));
+        if let Some(at) = granted_at {
+            self.granted[budget].remove(&(at, room));
+            self.used[budget] -= len;
+            self.reserved[budget] -= len;
+        }
         Some(ended)
     }
 
-    /// Keeps a snapshot in its room's reserved space. Returns the older one that was waiting, which is dropped.
+    /// Keeps a snapshot in its room's reserved space. Returns the one that is dropped, if any: an older one that was
+    /// waiting, or this one if it came so late that others have taken the space.
     pub fn pin(&mut self, now: Time, task: SnapshotTask, packed: Bytes) -> Option<SnapshotTask> {
         let since = self.unreserve(task.room).map_or(now, |it| it.since);
+        let kept = self.used.iter().sum::<usize>() - self.reserved.iter().sum::<usize>();
+        if kept + packed.len() > BUDGETS.iter().sum() {
+            return Some(task);
+        }
         let older = self.unpin(task.room);
         let since = older.as_ref().map_or(since, |it| it.since);
         self.keep(Pinned { task, packed, since, due: now, tried_at: None });
@@ -161,8 +193,10 @@ impl Saves {
         }
     }
 
+    /// How many bytes are kept or promised. Space that has been promised twice counts once.
     pub fn bytes(&self) -> usize {
-        self.used.iter().sum()
+        let of = |at: usize| self.used[at].min(BUDGETS[at]).max(self.used[at] - self.reserved[at]);
+        (0..BUDGETS.len()).map(of).sum()
     }
 
     /// Whether a slot and this many bytes of the budget are unused.
@@ -173,5 +207,31 @@ impl Saves {
     /// Since when the oldest snapshot has been wanted, of those whose bytes are here.
     pub(super) fn oldest(&self) -> Option<Time> {
         self.pinned.values().chain(self.writes.values()).map(|it| it.since).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ironfield_protocol::Digest;
+    use ironfield_protocol::client::{SnapshotClaim, SnapshotHeader};
+
+    #[test]
+    fn slow_uploads_that_all_come_in_the_end_are_kept_only_within_the_budget() {
+        const LEN: usize = 60 << 20;
+        let (mut saves, packed) = (Saves::default(), Bytes::from(vec![0; LEN]));
+        let rooms = Vec::from_iter((0..6).map(|it| MatchId([it; 16])));
+        let granted = rooms.iter().filter(|&&room| saves.reserve(Time::ZERO, room, LEN)).count();
+        let after = |seconds| Time::ZERO + Duration::from_secs(seconds);
+        assert_eq!((granted, saves.grant(after(260))), (3, None));
+        assert_eq!(std::iter::from_fn(|| saves.grant(after(270))).count(), 3);
+
+        let claim = SnapshotClaim { turn: 0, hash: 7.into(), digest: Digest::default(), len: 0 };
+        let header = SnapshotHeader { claim, link: Default::default(), packed_len: 0 };
+        let pin = |&room: &MatchId| {
+            saves.pin(after(300), SnapshotTask { room, term: 1, header }, packed.clone())
+        };
+        assert_eq!(rooms.iter().filter_map(pin).count(), 2);
+        assert_eq!(saves.bytes(), 4 * LEN);
     }
 }

@@ -1,7 +1,7 @@
 //! A create from a replay is interrupted, and is tried again just as its leader gives the match up.
 
 use crate::cell::{Cell, create_call};
-use ironfield_core_host::{Call, Refusal, Reply};
+use ironfield_core_host::{Call, Input, Refusal, Reply};
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{MatchId, MatchSpec, NodeId, frame};
 use std::time::Duration;
@@ -139,4 +139,25 @@ fn a_loading_outlasts_a_power_cut_and_a_player_who_comes_while_it_goes_on() {
     }
     cell.call(cell.raft_leaders(id)[0], last).unwrap();
     assert!(cell.cut_offs.is_empty());
+}
+
+#[test]
+fn a_loading_waits_while_any_disk_that_it_would_fill_is_within_its_reserve() {
+    for host in [LEADER, NodeId(3)] {
+        let (mut cell, _, [_, first, last]) = interrupted();
+        cell.call(LEADER, first).unwrap();
+        let leader_after = |cell: &mut Cell, is_nearly_full| {
+            cell.give(host, Input::DiskFailing(is_nearly_full));
+            cell.run_ms(1000);
+            let Call::Preload { id, .. } = last else { unreachable!() };
+            cell.raft_leaders(id)[0]
+        };
+        let leader = leader_after(&mut cell, true);
+        assert_eq!(cell.call(leader, last.clone()).err(), Some(Refusal::Full));
+        let leader = leader_after(&mut cell, false);
+        cell.call(leader, last.clone()).unwrap();
+        // A late copy of a piece adds nothing to the match.
+        let leader = leader_after(&mut cell, true);
+        cell.call(leader, last.clone()).unwrap();
+    }
 }

@@ -32,6 +32,8 @@ struct Scene {
     duels: BTreeMap<MatchId, FeedId>,
     /// The duels whose seats claim a third of the budget, and never upload.
     stallers: Vec<MatchId>,
+    /// If this is set, they do upload, at 80 KB a second. These are their uploads, and how far each has got.
+    drips: Option<BTreeMap<(MatchId, Seat, u32), u32>>,
     uploads: usize,
     open: Vec<(NodeId, Job)>,
     /// How many writes of results and snapshots have begun.
@@ -55,6 +57,7 @@ impl Scene {
             packed,
             duels: BTreeMap::new(),
             stallers: Vec::new(),
+            drips: None,
             uploads: 0,
             open: Vec::new(),
             tries: 0,
@@ -152,6 +155,7 @@ impl Scene {
         for _ in 0..seconds * 20 {
             self.cell.run_ms(50);
             self.upload_what_is_wanted();
+            self.drip();
             let new = self.cell.archive_jobs.replace(Vec::new()).unwrap();
             self.tries += new.iter().filter(|it| !matches!(it.1, Job::Witness { .. })).count();
             for (host, job) in std::mem::take(&mut self.open).into_iter().chain(new) {
@@ -186,6 +190,20 @@ impl Scene {
                 self.cell.tell(self.cell.raft_leaders(id)[0], &ToHost::Act { feed, seat, action });
                 self.uploads += 1;
             }
+        }
+    }
+
+    fn drip(&mut self) {
+        let Some(drips) = &mut self.drips else { return };
+        for &id in &self.stallers {
+            let asked = self.cell.other_feeds.insert(self.duels[&id], Vec::new()).unwrap();
+            drips.extend(asked.into_iter().map(|(seat, turn)| ((id, seat, turn), 0)));
+        }
+        for (&(id, seat, turn), offset) in drips {
+            let (feed, packed_len, bytes) = (self.duels[&id], STALLERS_LEN, &[0; 4000]);
+            let action = Action::Upload { turn, packed_len, offset: *offset, bytes };
+            self.cell.tell(self.cell.raft_leaders(id)[0], &ToHost::Act { feed, seat, action });
+            *offset += bytes.len() as u32;
         }
     }
 
@@ -283,6 +301,19 @@ fn matches_whose_uploads_fail_again_and_again_keep_no_other_from_being_saved() {
         scene.run_s(2, |_, _| Stored);
     }
     assert!(scene.saved()[3] > 0, "the other match was never saved");
+}
+
+#[test]
+fn matches_that_claim_large_states_and_drip_them_keep_no_other_from_being_saved() {
+    for count in [3, 9] {
+        let mut scene = Scene::new(1 << 20);
+        scene.start_duels(count + 1);
+        scene.stallers = scene.duels.keys().copied().take(count as usize).collect();
+        scene.drips = Some(BTreeMap::new());
+        let turns = scene.save_all();
+        scene.run_s(16, |_, _| Stored);
+        assert_eq!(scene.saved().last(), turns.last(), "beside {count}");
+    }
 }
 
 #[test]

@@ -69,9 +69,13 @@ pub struct Broadcast {
     has_seen_end: bool,
     offer: Option<Offer>,
     offer_good_until: Time,
+    /// When the edge last made the offer, if that was since the tail began.
+    offered_at: Option<Time>,
     download: Option<(SnapshotHeader, Vec<u8>)>,
-    /// The turn of the older snapshot that was last asked for, and its bytes while they come.
+    /// The turn of the snapshot that was last asked for by a part's name, and its bytes while they come.
     old_snapshot: Option<TurnNumber>,
+    /// The offer that this is meant to serve, unless it is an older snapshot.
+    refetched: Option<Offer>,
     old_download: Option<(SnapshotHeader, Vec<u8>)>,
     /// When another may be asked for.
     old_snapshot_at: Time,
@@ -99,8 +103,10 @@ impl Broadcast {
             has_seen_end: false,
             offer: None,
             offer_good_until: Time::ZERO,
+            offered_at: None,
             download: None,
             old_snapshot: None,
+            refetched: None,
             old_download: None,
             old_snapshot_at: Time::ZERO,
             reading: None,
@@ -184,11 +190,19 @@ impl Broadcast {
             }
             File::Turns(chunk) => return self.chunk(chunk, turns, cx),
             File::Part { turn, .. } => {
-                // Another origin may have made the offer, perhaps before there was a newer snapshot.
                 if cx.files.get(self.id, file).is_none()
-                    && ready!(self.fresh_offer(cx)).is_some_and(|it| turn < it.header.claim.turn)
+                    && let Some(offer) = ready!(self.fresh_offer(cx))
                 {
-                    ready!(self.fetch_old_snapshot(turn, cx));
+                    if offer.parts().any(|part| part == file) {
+                        self.refetch(offer, cx);
+                        return Poll::Pending;
+                    }
+                    // Another origin may have made the offer, perhaps before there was a newer snapshot.
+                    if turn < offer.header.claim.turn {
+                        ready!(self.fetch_old_snapshot(turn, cx));
+                    } else if turn > offer.header.claim.turn {
+                        ready!(self.confirmed_offer(cx));
+                    }
                 }
                 return Poll::Ready(cx.files.get(self.id, file).ok_or(Refusal::NotNamed));
             }

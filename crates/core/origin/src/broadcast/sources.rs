@@ -18,6 +18,9 @@ const FIND_REPLAY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// The edge confirms with the leader that a snapshot stands. That holds for this long.
 const OFFER_GOOD_FOR: Duration = Duration::from_secs(1);
+/// A player may have to upload a snapshot each time that the edge is asked for it. So a newer one is looked for only
+/// as often as the present one would come at this rate.
+const SOUGHT_BYTES_PER_S: u32 = 1 << 20;
 const END_GOOD_FOR: Duration = Duration::from_secs(2);
 /// An edge tells of an end only once it has lifted the spectators' delay, which takes no longer than this.
 const END_TOLD_WITHIN: Duration = Duration::from_secs(5);
@@ -28,8 +31,12 @@ const READ_COST_BYTES: usize = 64 << 10;
 impl Broadcast {
     /// How many turns the head names, and whether that is all.
     pub(super) fn progress(&mut self, cx: &mut Context) -> Poll<(TurnNumber, Stage)> {
-        if self.end.take_if(|end| cx.now >= end.good_until).is_some() {
+        if let Some(end) = self.end.take_if(|end| cx.now >= end.good_until) {
             (self.tail, self.end_awaited_until) = (None, cx.now + END_TOLD_WITHIN);
+            // The edge had nothing last time, and may take longer to say so again than a request waits.
+            if end.is_from_replay {
+                self.find_replay(cx);
+            }
         }
         if let Some(end) = self.end {
             return Poll::Ready((end.turns, end.stage));
@@ -45,6 +52,23 @@ impl Broadcast {
     }
 
     pub(super) fn fresh_offer(&mut self, cx: &mut Context) -> Poll<Option<Offer>> {
+        self.standing_offer(cx.now)
+            .map_or_else(|| self.confirmed_offer(cx), |it| Poll::Ready(Some(it)))
+    }
+
+    /// The offer, if the edge need not be asked for it. While turns come, so would its withdrawal.
+    fn standing_offer(&self, now: Time) -> Option<Offer> {
+        let (offer, tail, spec) = (self.offer?, self.tail.as_ref()?, self.spec.as_ref()?);
+        let (header, age) = (offer.header, now - self.offered_at?);
+        let votes_until = |turn: TurnNumber| turn.checked_div(spec.snapshot_every_turns);
+        let may_be_outdated = votes_until(tail.next.saturating_sub(1))
+            > votes_until(header.claim.turn)
+            && age >= Duration::from_secs(header.packed_len.into()) / SOUGHT_BYTES_PER_S;
+        (self.end.is_none() && !tail.is_quiet(now, spec) && !may_be_outdated).then_some(offer)
+    }
+
+    /// The offer that the edge has just made.
+    pub(super) fn confirmed_offer(&mut self, cx: &mut Context) -> Poll<Option<Offer>> {
         if self.is_from_replay() {
             return Poll::Ready(None);
         }
@@ -53,6 +77,17 @@ impl Broadcast {
         }
         self.dial(Purpose::Offer, Start::Snapshot { before: TurnNumber::MAX }, cx);
         Poll::Pending
+    }
+
+    /// Gets the parts of the offer again, since others have taken their room.
+    pub(super) fn refetch(&mut self, offer: Offer, cx: &mut Context) {
+        let is_asking = self.views.contains_key(&Purpose::OldSnapshot);
+        if !is_asking && cx.now >= self.dial_at && !cx.refetching.is_spent(cx.now) {
+            cx.refetching.spend(cx.now, offer.header.packed_len as usize);
+            let turn = offer.header.claim.turn;
+            (self.old_snapshot, self.refetched) = (Some(turn), Some(offer));
+            self.dial(Purpose::OldSnapshot, Start::Snapshot { before: turn + 1 }, cx);
+        }
     }
 
     /// Gets the parts of the snapshot of `turn`, if the match still has it. Anybody may name any turn, so
@@ -134,7 +169,7 @@ impl Broadcast {
         match purpose {
             Purpose::Tail => {}
             Purpose::Offer => self.download = None,
-            Purpose::OldSnapshot => self.old_download = None,
+            Purpose::OldSnapshot => (self.old_download, self.refetched) = (None, None),
             Purpose::OldTurns => self.reading = None,
         }
     }
@@ -158,10 +193,14 @@ impl Broadcast {
             self.tail = None;
             // As an edge does after a hold, since the hosts may have lost turns.
             cx.files.forget(self.id, |file| matches!(file, File::Turns(_)));
-            if cx.now >= self.find_replay_at {
-                self.find_replay_at = Time::NEVER;
-                cx.effects.push_back(Effect::FindReplay(self.id));
-            }
+            self.find_replay(cx);
+        }
+    }
+
+    fn find_replay(&mut self, cx: &mut Context) {
+        if cx.now >= self.find_replay_at {
+            self.find_replay_at = Time::NEVER;
+            cx.effects.push_back(Effect::FindReplay(self.id));
         }
     }
 
@@ -200,7 +239,7 @@ impl Broadcast {
                 self.hang_up(purpose, cx);
                 self.views.insert(purpose, View::dial(self.id, Start::Turn(tail.next), cx));
                 (self.spec, self.tail) = (Some(welcome.spec), Some(tail));
-                self.is_gone_from_edge = false;
+                (self.is_gone_from_edge, self.offered_at) = (false, None);
             }
             (Purpose::Tail, ServerMessage::Turn(turn)) => {
                 let number = Turn::parse(turn)?.number();
@@ -254,11 +293,8 @@ impl Broadcast {
         message: ServerMessage,
         cx: &mut Context,
     ) -> Result<(), Malformed> {
-        let is_at_hand = |it: Offer| it.parts().all(|part| cx.files.get(self.id, part).is_some());
         self.offer = match message {
-            ServerMessage::Snapshot(header)
-                if self.offer.is_some_and(|it| it.header == header && is_at_hand(it)) =>
-            {
+            ServerMessage::Snapshot(header) if self.offer.is_some_and(|it| it.header == header) => {
                 self.offer
             }
             ServerMessage::Snapshot(header) => {
@@ -275,7 +311,7 @@ impl Broadcast {
             ServerMessage::Bye { .. } => return Err(Malformed::BadMessage),
             _ => return Ok(()),
         };
-        self.offer_good_until = cx.now + OFFER_GOOD_FOR;
+        (self.offered_at, self.offer_good_until) = (Some(cx.now), cx.now + OFFER_GOOD_FOR);
         self.hang_up(Purpose::Offer, cx);
         Ok(())
     }
@@ -285,19 +321,26 @@ impl Broadcast {
         message: ServerMessage,
         cx: &mut Context,
     ) -> Result<(), Malformed> {
-        match message {
+        let fetched = match message {
             ServerMessage::Snapshot(header) if Some(header.claim.turn) == self.old_snapshot => {
                 self.old_download = Some((header, Vec::new()));
                 return Ok(());
             }
             ServerMessage::Chunk(piece) => {
-                self.spend(piece.len(), cx);
-                if self.take_piece(Purpose::OldSnapshot, piece, cx)?.is_none() {
-                    return Ok(());
+                if self.refetched.is_none() {
+                    self.spend(piece.len(), cx);
+                }
+                match self.take_piece(Purpose::OldSnapshot, piece, cx)? {
+                    None => return Ok(()),
+                    whole => whole,
                 }
             }
-            ServerMessage::Snapshot(_) | ServerMessage::Turn(_) | ServerMessage::Bye { .. } => {}
+            ServerMessage::Snapshot(_) | ServerMessage::Turn(_) | ServerMessage::Bye { .. } => None,
             _ => return Ok(()),
+        };
+        // Nobody has those bytes any more, or another seat has packed the state in its own way.
+        if self.refetched.is_some() && self.refetched == self.offer && fetched != self.offer {
+            (self.offer, self.offer_good_until) = (fetched, Time::ZERO);
         }
         self.old_snapshot_at = cx.now + OFFER_GOOD_FOR;
         self.hang_up(Purpose::OldSnapshot, cx);

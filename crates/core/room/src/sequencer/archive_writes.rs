@@ -93,6 +93,11 @@ impl ArchiveWrites {
         }
     }
 
+    /// Whether the write with this `before` has had all its time.
+    pub fn is_overdue(&self, now: Time, before: TurnNumber) -> bool {
+        self.all.iter().any(|it| it.before == before && now - it.since >= RETRIED_FOR)
+    }
+
     /// Searches again for the writes that made do with an older snapshot or none, since a seat has come.
     pub fn reopen(&mut self, now: Time) {
         for write in self.all.iter_mut().filter(|it| now - it.since < REOPENED_WITHIN) {

@@ -46,13 +46,15 @@ pub(super) struct Request {
     /// It waits only for a snapshot of a turn below this one. Newer ones may win faster than they can be uploaded.
     pub sought: TurnNumber,
     pub since: Time,
+    /// When the time for trying one seat after another began.
+    pub searching_since: Time,
     pub reassured_at: Time,
 }
 
 impl Request {
     /// Until when seats that have yet to show their rate are waited for.
     pub fn search_ends(&self) -> Time {
-        self.since + SEARCH_TIME * self.patience()
+        self.searching_since + SEARCH_TIME * self.patience()
     }
 
     /// The time by which the `wanted` snapshot must come to be worth the wait, if the one of turn `held` is at hand.
@@ -67,9 +69,9 @@ impl Request {
         if is_nearly_as_good && self.asker != Asker::Archive {
             return self.since;
         }
-        let to_upload = Duration::from_secs(wanted.len.into()) / BYTES_PER_S_AWAITED;
         self.since
-            + (SEARCH_TIME + to_upload).max(time_to_play(spec, turns_skipped)) * self.patience()
+            + upload_awaited_for(wanted.len).max(time_to_play(spec, turns_skipped))
+                * self.patience()
     }
 
     /// Whether its joiners could by now have played the turns that the `wanted` snapshot would spare them.
@@ -92,6 +94,15 @@ impl Request {
     }
 }
 
+/// How long a snapshot of `len` bytes may take to come from players whose links are good enough.
+pub fn upload_awaited_for(len: u32) -> Duration {
+    SEARCH_TIME + time_to_upload(len)
+}
+
+fn time_to_upload(len: u32) -> Duration {
+    Duration::from_secs(len.into()) / BYTES_PER_S_AWAITED
+}
+
 fn time_to_play(spec: &MatchSpec, turns: TurnNumber) -> Duration {
     spec.period() * turns / CATCH_UP_SPEED
 }
@@ -112,10 +123,16 @@ impl Progress {
         }
     }
 
-    /// Whether an upload that has `len` of its `whole_len` bytes will have them all by `deadline`, at its present rate.
-    pub fn is_on_course(&self, now: Time, len: u32, whole_len: u32, deadline: Time) -> bool {
+    /// How long an upload that has `len` of its `whole_len` bytes will take to get the rest, at its present rate.
+    pub fn time_left(&self, now: Time, len: u32, whole_len: u32) -> Duration {
         let (then, len_then) = self.0[0];
         let (gained, missing) = (len.saturating_sub(len_then), whole_len.saturating_sub(len));
-        gained > 0 && (now - then) * missing <= (deadline - now) * gained
+        ((now - then) * missing).checked_div(gained).unwrap_or(Duration::MAX)
+    }
+
+    /// Whether an upload that has `len` bytes is coming at a rate for which everybody waits.
+    pub fn is_steady(&self, now: Time, len: u32) -> bool {
+        let (then, len_then) = self.0[0];
+        time_to_upload(len.saturating_sub(len_then)) >= now - then
     }
 }

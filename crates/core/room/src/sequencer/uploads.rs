@@ -1,10 +1,10 @@
 //! Gets the bytes of a winning snapshot from the archive, or from one of the seats that backed it, and
 //! answers the requests for a snapshot.
 //!
-//! One seat is asked at first. Until an upload finishes, more backers are asked as well every
-//! `HEDGE_AFTER`, and the first to finish wins. So the fastest backer decides how long a snapshot
-//! takes, and a slow seat cannot hold it up. A seat has one upload at a time, of no more than the
-//! length that was voted on. None of this is saved: a new leader simply asks again.
+//! One seat is asked at first. Every `HEDGE_AFTER` more backers are asked as well, until two uploads are
+//! *steady*, and the first to finish wins. So a slow seat cannot hold a snapshot up, and good links
+//! carry it at most twice. A seat has one upload at a time, of no more than the length that was voted
+//! on. None of this is saved: a new leader simply asks again.
 
 use super::RoomEffect;
 use super::archive_reads::ArchiveReads;
@@ -52,6 +52,14 @@ pub(super) struct Chunk<'a> {
     pub packed_len: u32,
     pub offset: u32,
     pub bytes: &'a [u8],
+}
+
+/// A full host gives up the greatest first, so that the uploads which it keeps soon make room.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Burden {
+    /// Another upload of the same snapshot will finish sooner.
+    is_spare: bool,
+    time_left: Duration,
 }
 
 #[derive(Debug)]
@@ -175,7 +183,15 @@ impl Uploads {
             closed.map(|vote| vote.turn).max(room.winners(before).next().map(|it| it.claim.turn));
         let search = newest.map(|turn| turn + 1);
         let sought = search.unwrap_or(0);
-        self.requests.push_back(Request { asker, before, sought, since: now, reassured_at: now });
+        let (since, searching_since, reassured_at) = (now, now, now);
+        self.requests.push_back(Request {
+            asker,
+            before,
+            sought,
+            since,
+            searching_since,
+            reassured_at,
+        });
         if let Some(before) = search
             && !self.searches.contains(&before)
         {
@@ -274,11 +290,16 @@ impl Uploads {
         self.under_way.iter().map(Upload::len).sum()
     }
 
-    /// For each upload that is still arriving, its seat, and its bytes times its age in milliseconds.
-    pub fn burdens(&self, now: Time) -> impl Iterator<Item = (Seat, u64)> {
-        let arriving = self.under_way.iter().filter(|upload| upload.is_receiving());
-        arriving
-            .map(move |it| (it.seat, u64::from(it.len()) * (now - it.asked_at).as_millis() as u64))
+    /// The seats whose uploads hold bytes and are still arriving, each with how well the host could do without it.
+    pub fn burdens(&self, now: Time) -> impl Iterator<Item = (Seat, Burden)> {
+        let arriving = self.under_way.iter().filter(|it| it.is_receiving() && it.len() > 0);
+        arriving.map(move |upload| {
+            let rank = |it: &Upload| (it.time_left(now), it.seat);
+            let mut rivals =
+                self.under_way.iter().filter(|it| it.header.claim == upload.header.claim);
+            let is_spare = rivals.any(|it| rank(it) < rank(upload));
+            (upload.seat, Burden { is_spare, time_left: upload.time_left(now) })
+        })
     }
 
     /// Drops a seat's upload for want of room, and returns how many bytes that frees. The seat may be
@@ -290,6 +311,10 @@ impl Uploads {
         }
         self.resting.insert(seat);
         self.ask_again_at = now + self.back_off;
+        // The archive gets no second chance, and the seat is not to blame.
+        for request in self.requests.iter_mut().filter(|it| it.asker == Asker::Archive) {
+            (request.since, request.searching_since) = (self.ask_again_at, self.ask_again_at);
+        }
         self.stallers.insert(seat);
         self.take(|upload| upload.seat == seat).map_or(0, |upload| upload.len())
     }
@@ -313,6 +338,12 @@ impl Uploads {
     pub fn poll(&mut self, now: Time, room: &Room, unsaved: &SnapshotVotes) -> Option<RoomEffect> {
         while let Some(overdue) = self.under_way.iter().find(|upload| now >= upload.deadline) {
             self.give_up(overdue.seat);
+        }
+        // Few seats are asked beside a steady upload, so the archive must be able to try the others if that fails.
+        for request in self.requests.iter_mut().filter(|it| it.asker == Asker::Archive) {
+            if self.under_way.iter().any(|it| it.is_steady(now)) {
+                request.searching_since = request.searching_since.max(now);
+            }
         }
         match self.archive_writes.next_step(now, room) {
             Some(Step::Reserve(len)) => return Some(RoomEffect::ReserveForArchive { len }),
@@ -374,12 +405,7 @@ impl Uploads {
                 return is_due.then_some(RoomEffect::ReadFromArchive { claim, link });
             }
         }
-        // A seat that sits on one snapshot must hold up no other. As many more seats are asked as have been
-        // slow with this one, so that a crowd of slow ones is soon passed.
-        let slow = self.uploads_of(winner).filter(|upload| upload.is_slow(now)).count();
-        let stallers = self.stallers & winner.backers;
-        let stalled = self.failed.get(&claim.turn).map_or(0, |&it| (it & stallers).len());
-        if self.uploads_of(winner).count() - slow >= (slow + stalled).max(1) {
+        if !self.wants_another_seat(now, winner) {
             return None;
         }
         let seat = (self.askable(now, winner) & self.attached).iter().min_by_key(|&seat| {
@@ -404,6 +430,23 @@ impl Uploads {
             deadline: now + STALL,
         });
         Some(RoomEffect::AskUpload { seat, turn: claim.turn })
+    }
+
+    /// Only the uploads of this snapshot count, since a seat that sits on one must hold up no other.
+    fn wants_another_seat(&self, now: Time, winner: &Winner) -> bool {
+        let uploads = || self.uploads_of(winner);
+        let slow = uploads().filter(|it| it.is_slow(now)).count();
+        let on_trial_max = match uploads().filter(|it| it.is_steady(now)).count() {
+            // As many more are asked as have been slow, so that a crowd of slow ones is soon passed.
+            0 => {
+                let failed = self.failed.get(&winner.claim.turn).copied().unwrap_or_default();
+                (slow + (failed & self.stallers & winner.backers).len()).max(1)
+            }
+            // That seat may be far slower than it need be. But a host that is short of room wants no spare.
+            1 => usize::from(now >= self.ask_again_at),
+            _ => 0,
+        };
+        uploads().count() - slow < on_trial_max
     }
 
     fn answer(&mut self, now: Time, room: &Room, unsaved: &SnapshotVotes) -> Option<RoomEffect> {
@@ -438,6 +481,9 @@ impl Uploads {
     }
 
     fn keeps_waiting(&self, now: Time, room: &Room, request: &Request) -> bool {
+        if request.asker == Asker::Archive && self.archive_writes.is_overdue(now, request.before) {
+            return false;
+        }
         if request.asker == Asker::Archive
             && now < request.search_ends()
             && self.may_a_backer_return(now, room, request.sought)
@@ -559,8 +605,16 @@ impl Upload {
     }
 
     fn may_finish_by(&self, now: Time, deadline: Time) -> bool {
-        !self.is_slow(now)
-            || self.progress.is_on_course(now, self.len(), self.header.packed_len, deadline)
+        !self.is_slow(now) || self.time_left(now) <= deadline - now
+    }
+
+    /// Whether it has had its time alone, and comes at a good rate.
+    fn is_steady(&self, now: Time) -> bool {
+        self.is_slow(now) && self.progress.is_steady(now, self.len())
+    }
+
+    fn time_left(&self, now: Time) -> Duration {
+        self.progress.time_left(now, self.len(), self.header.packed_len)
     }
 
     fn is_receiving(&self) -> bool {

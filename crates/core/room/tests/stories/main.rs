@@ -19,3 +19,4 @@ mod senders;
 mod sizes;
 mod snapshots;
 mod table;
+mod uploads;
