@@ -9,10 +9,12 @@
 //! replays/<cell>/<group>/cut-off/<match>.<turns>.cut    a replay of the turns that a cut-off kept
 //! replays/<cell>/<group>/cut-off/<match>.<turns>.json   the status that goes with it
 //! feed/<cell>/<stream>/<shelf>/<number>.json   a batch of the feed, or in stream 0 a reader's bookmark
+//! feed/<cell>/<number>.import                  says that an import has added to the cell's objects
 //! live/<cell>/<group>/<list>.<segment>.piece   part of the group's live copy
 //! index/<cell>/                                the search index
 //! expiry/<section>/<cell>/                     which objects expire on which day
 //! cells/<cell>/mark                            what tells this store from another
+//! cells/<cell>/receipts/<number>               says that an order has given this store that mark
 //! cells/<cell>/foundings/<number>              one for each time that the cell was founded
 //! cells/<cell>/hosts/<check-in>                each host's stream and retention, or its removal
 //! cells/<cell>/horizon/{begun,swept}/<time>    how far the cell's replays have expired
@@ -20,7 +22,9 @@
 //! cells/<cell>/rescued                         says that a lost cell's matches are in the feed
 //! cells/<cell>/tokens/<number>                 left by a host to find out who shares its store
 //! uploads/<cell>-<host>-<number>               names an unfinished upload in parts, so that it can be aborted
+//! whole/<cell>                                 comes after every match in a copy that goes by name
 //! witness/<cell>/<founding>/<host>             how far that host's disk has come
+//! witness/<cell>/<founding>/<host>.versions/   the same, under a new name each time
 //! ```
 
 use crate::{Attachment, Name};
@@ -33,6 +37,8 @@ pub const REPLAYS: &str = "replays";
 pub const FORKS: &str = "forks";
 pub const CUT_OFFS: &str = "cut-off";
 pub const FEED: &str = "feed";
+/// How the name ends of the note that an import leaves beside a cell's streams.
+pub const IMPORT_NOTE: &str = ".import";
 pub const INDEX: &str = "index";
 /// The file of a cell's index that lists the others.
 pub const MANIFEST: &str = "manifest";

@@ -13,6 +13,8 @@ mod raft;
 mod recovery;
 pub mod scenarios;
 mod state;
+#[cfg(test)]
+mod tests;
 mod walk;
 
 use scenarios::Scenario;
@@ -57,10 +59,23 @@ pub enum Rule {
     VoteCarriesTheHold,
     HoldCommitsNoTurnByItself,
     CopiedEntryIsNotTakenForCommitted,
+    NothingIsCommittedBeforeTheHold,
+    TermWithNoRecordedCommitProvesNothing,
     SeatThatIsAheadCutsOff,
     SeatNamesItsLink,
     HoldAwaitsTheOtherSeats,
     OnlyASeatAtTheEndConfirms,
+}
+
+/// A change that would cure a known issue, and that the server does not make. `journal/cures-that-change-turns.md` has each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shortcut {
+    /// A survey does without one voter, since the store has not shown the others' disks to be old.
+    MarksVouchBesideADeadHost,
+    /// This seat has lost the proof of its turns, so its claim to later ones is ignored.
+    ClaimNeedsProof(u8),
+    /// A hold ends in play if no seat objects, since the store has not shown any disk to be old.
+    MarksConfirmTheLog,
 }
 
 /// One atomic step. Its first number is the process that takes it, and any second is its peer or a seat.
@@ -69,6 +84,8 @@ pub enum Step {
     Campaign(Id),
     AskVote(Id, Id),
     Win(Id),
+    /// Wins while a hold is due, and never logs that, as when it cannot apply its log or soon dies.
+    WinAndStall(Id),
     Propose(Id, Proposal),
     Append(Id, Id),
     Commit(Id),
@@ -196,12 +213,17 @@ impl Spec {
         self.without != Some(rule)
     }
 
+    fn takes(&self, shortcut: Shortcut) -> bool {
+        self.scenario.shortcut == Some(shortcut)
+    }
+
     /// The state after `step`, if it can be taken.
     fn take(&self, state: &State, step: Step) -> Option<State> {
         match step {
             Step::Campaign(id) => self.campaign(state, id),
             Step::AskVote(id, voter) => self.ask_vote(state, id, voter),
-            Step::Win(id) => self.win(state, id),
+            Step::Win(id) => self.win(state, id, false),
+            Step::WinAndStall(id) => self.win(state, id, true),
             Step::Propose(id, proposal) => self.propose(state, id, proposal),
             Step::Append(id, follower) => self.append(state, id, follower),
             Step::Commit(id) => self.commit(state, id),

@@ -4,7 +4,7 @@
 //! frame and from broadcasts, but those may be lost.
 
 use crate::state::{Caveats, Disk, Id, Log, Process, Role, State, Tombstone, merge, node};
-use crate::{Rule, Spec, require};
+use crate::{Rule, Shortcut, Spec, require};
 use ironfield_core_host::inspect::{self, Absence, Answer, Extent, Holding, Position, Survey};
 use ironfield_protocol::NodeId;
 use std::sync::Arc;
@@ -122,6 +122,9 @@ impl Spec {
             needed.retain(|&host| best.members.leaving != Some(host));
         }
         needed.retain(|host| !survey.answers.contains_key(host));
+        if self.takes(Shortcut::MarksVouchBesideADeadHost) && needed.len() == 1 {
+            needed.clear();
+        }
         require(needed.iter().all(is_lost))?;
         require(best.members.contains(node(me.host)))?;
         require(best.holder == node(source.host) && source.disk.log.last() >= best.last)?;
@@ -165,6 +168,15 @@ impl Spec {
                 .values_mut()
                 .flat_map(|it| &mut it.holding)
                 .for_each(|it| it.term = it.last.term);
+        }
+        if !self.keeps(Rule::TermWithNoRecordedCommitProvesNothing) {
+            let mut answers = answers.clone();
+            let holdings = answers.values_mut().flat_map(|it| &mut it.holding);
+            holdings.for_each(|it| it.committed = Position { index: 0, ..it.last });
+            let on_a_majority = Survey { me: survey.me, answers }.committed_before_a_hold();
+            if on_a_majority.is_some_and(|it| it.index > 0) {
+                return on_a_majority.max(survey.committed_before_a_hold());
+            }
         }
         Survey { me: survey.me, answers }.committed_before_a_hold()
     }

@@ -45,6 +45,8 @@ fn scenario_that_needs(rule: Rule) -> Option<&'static str> {
         HoldCommitsNoTurnByItself | CopiedEntryIsNotTakenForCommitted => {
             "backups-beside-an-unsaved-turn"
         }
+        NothingIsCommittedBeforeTheHold => "first-leader-stalls",
+        TermWithNoRecordedCommitProvesNothing => "power-cut-before-the-hold",
         SeatNamesItsLink => "backups-within-an-unsaved-turn",
         OnlyASeatAtTheEndConfirms => "backups-and-a-straggler",
         DroppedReplicaLeavesATombstone | TombstoneOutdatesALog => "moved-and-forgotten",
@@ -68,5 +70,15 @@ fn each_limit_of_the_fault_model_splits() {
     for scenario in scenarios::limits() {
         let name = scenario.name;
         assert!(Spec { scenario, without: None }.search(1).split.is_some(), "{name}");
+    }
+}
+
+#[test]
+fn each_shortcut_splits_a_scenario_that_is_safe_without_it() {
+    for scenario in scenarios::shortcuts() {
+        let splits = |scenario| Spec { scenario, without: None }.search(1).split.is_some();
+        let (name, plain) =
+            (scenario.name, scenarios::Scenario { shortcut: None, ..scenario.clone() });
+        assert_eq!((splits(scenario), splits(plain)), (true, false), "{name}");
     }
 }

@@ -29,6 +29,10 @@ impl Cell for Matches {
         Some(bytes.into_iter().fold(0, |number, byte| number << 8 | u64::from(byte)))
     }
 
+    fn awaits_listing(&self) -> bool {
+        self.membership.view().awaited_listing().is_some()
+    }
+
     async fn note_refounding(&self, founding: u64) -> anyhow::Result<()> {
         self.host()?.core.call(Call::NoteRefounding(founding)).await?;
         Ok(())
@@ -68,6 +72,10 @@ impl Cell for Matches {
 
     fn inherited(&self) -> Vec<CellId> {
         self.membership.view().inherited_cells()
+    }
+
+    fn former_holders(&self, owner: CellId) -> Vec<CellId> {
+        self.membership.view().former_holders(owner)
     }
 
     fn inherited_losses(&self) -> Vec<CellId> {
