@@ -1,7 +1,6 @@
 //! The kinds of object that the archive holds.
 
 use crate::attachment::Attachment;
-use crate::ending::Ending;
 use ironfield_protocol::api::{MatchStatus, Relative};
 use ironfield_protocol::{CellId, MatchId, TurnNumber};
 use serde::{Deserialize, Serialize};
@@ -39,7 +38,10 @@ pub enum Name {
 impl Name {
     /// The names of the replay and of the status of a match that is over.
     pub fn of_match(status: &MatchStatus) -> [Name; 2] {
-        Ending::of(status).names(status.id)
+        match &status.cut_off {
+            Some(cut_off) => Name::of_cut_off(status.id, cut_off.turns),
+            None => [Name::Replay(status.id), Name::Status(status.id)],
+        }
     }
 
     /// The same for a match that was cut off with this many turns.

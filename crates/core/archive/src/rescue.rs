@@ -154,7 +154,7 @@ impl Announcements {
         statuses.retain(|it| Some(Ending::of(it)) > self.ending_of(it.id));
         let (mut parts, mut room) = (Vec::<Vec<MatchStatus>>::new(), 0);
         for status in statuses {
-            let bytes = crate::status_json(&status).len();
+            let bytes = crate::archiver::status_json(&status).len();
             if bytes > room {
                 parts.push(Vec::new());
                 room = BATCH_BYTES_MAX;

@@ -5,13 +5,12 @@
 //! retry is too late to be recognised.
 
 use crate::OrderError;
+use crate::roster::ledger::ASSIGNMENTS_MAX;
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, SEATS_MAX};
 use ironfield_protocol::{Digest, Seat, TurnNumber, frame};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
-/// The most assignments of one match. Their occupants then fit in a replay's result.
-pub(crate) const ASSIGNMENTS_MAX: u32 = 2000;
 /// The most inputs of one match's backend. Their keys then take 300 KB of each checkpoint.
 const INPUTS_MAX: u32 = 16_384;
 

@@ -2,8 +2,7 @@
 //!
 //! That clock is the match's turns, and its saved time in a lobby or a pause. So it stands still while no leader can save.
 
-use crate::state::MatchState;
-use ironfield_protocol::{MatchSpec, Seat};
+use ironfield_protocol::{MatchSpec, Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,8 +17,8 @@ pub(crate) struct Timers {
     pub deserted_from_ms: Option<u64>,
 }
 
-impl MatchState {
-    pub fn clock(&self, spec: &MatchSpec) -> Duration {
-        spec.period() * self.turns + Duration::from_millis(self.timers.idled_ms)
+impl Timers {
+    pub fn clock(&self, spec: &MatchSpec, turns: TurnNumber) -> Duration {
+        spec.period() * turns + Duration::from_millis(self.idled_ms)
     }
 }

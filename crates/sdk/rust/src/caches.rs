@@ -3,7 +3,7 @@
 //! Now and then it asks another cache for the head, as a *trial*, and moves there if the answer is better.
 //! A trial that fails counts for nothing.
 
-use crate::ConnId;
+use crate::output::ConnId;
 use ironfield_protocol::Time;
 use ironfield_protocol::broadcast::File;
 use std::cmp::Ordering;

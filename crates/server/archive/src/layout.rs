@@ -27,7 +27,7 @@
 //! witness/<cell>/<founding>/<host>.versions/   the same, under a new name each time
 //! ```
 
-use crate::{Attachment, Name};
+use ironfield_core_archive::{Attachment, Name};
 use ironfield_core_membership::ids::Kind;
 use ironfield_protocol::api::Relative;
 use ironfield_protocol::{CellId, FoundingId, GroupId, NodeId};

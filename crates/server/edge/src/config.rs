@@ -1,6 +1,6 @@
 //! What [`start`](crate::start) is given, and each thread's share of the process's limits.
 
-use crate::Addresses;
+use crate::listeners::Addresses;
 use ironfield_core_edge::{OtherEdge, Settings};
 use ironfield_protocol::keep_neighbours_apart;
 use ironfield_server_membership::{Membership, Status};

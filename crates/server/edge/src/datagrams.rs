@@ -1,7 +1,7 @@
 //! One thread's UDP socket, and the server that turns its packets into a byte stream for each
 //! client.
 
-use crate::Config;
+use crate::config::Config;
 use ironfield_core_edge::{ConnId, Stats};
 use ironfield_prefetch::Depth;
 use ironfield_protocol::Time;

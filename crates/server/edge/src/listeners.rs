@@ -1,8 +1,8 @@
 //! The TCP ports on which clients connect. Every thread has its own socket on each port, and so its
 //! own backlog.
 
-use crate::Config;
 use crate::client_stream::ClientStream;
+use crate::config::Config;
 use crate::transport::Transport;
 use ironfield_protocol::Time;
 use ironfield_server_net::{Stream, Traffic, time_in_backlog};

@@ -1,8 +1,8 @@
 //! Has the kernel drop some callers' first packets, so that a full thread spends no time on reading them, and they take
 //! no players' places in its socket's queue.
 
-use crate::listeners::Listener;
 use ironfield_server_net::UdpSocket;
+use mio::net::TcpListener;
 use socket2::SockRef;
 use std::io;
 
@@ -11,10 +11,14 @@ use std::io;
 const SHORT_BACKLOG: i32 = 8;
 
 /// Follows [`Edge::thinning`](ironfield_core_edge::Edge::thinning).
-pub fn set(socket: &mut UdpSocket, listeners: &[Listener], halvings: u32) -> io::Result<()> {
+pub fn set<'a>(
+    socket: &mut UdpSocket,
+    listeners: impl IntoIterator<Item = &'a TcpListener>,
+    halvings: u32,
+) -> io::Result<()> {
     // The kernel takes the largest number for its own limit.
     let backlog = if halvings > 0 { SHORT_BACKLOG } else { i32::MAX };
-    listeners.iter().try_for_each(|it| SockRef::from(&it.socket).listen(backlog))?;
+    listeners.into_iter().try_for_each(|it| SockRef::from(it).listen(backlog))?;
     filter(socket, halvings)
 }
 
@@ -67,7 +71,7 @@ mod tests {
         };
         let packets = [packet(INIT_KIND, 0), packet(INIT_KIND, 1), packet(ROUTED_KIND, 0)];
         for (halvings, least, most) in [(2, 1, 150), (0, 200, 200)] {
-            set(&mut socket, &[], halvings).unwrap();
+            set(&mut socket, [], halvings).unwrap();
             let (mut counts, began) = ([0; 3], std::time::Instant::now());
             for round in 1..=200 {
                 packets.iter().for_each(|packet| _ = client.send(packet).unwrap());

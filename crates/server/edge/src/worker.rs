@@ -380,7 +380,8 @@ impl Worker {
         let halvings = self.edge.thinning();
         if std::mem::replace(&mut self.thinning, halvings) != halvings
             && let Some(udp) = self.clients.udp()
-            && let Err(error) = thinning::set(udp.socket(), &self.listeners, halvings)
+            && let Err(error) =
+                thinning::set(udp.socket(), self.listeners.iter().map(|it| &it.socket), halvings)
         {
             tracing::warn!(%error, "could not change how many callers the kernel drops");
         }

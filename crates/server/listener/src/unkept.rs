@@ -1,6 +1,6 @@
 //! The connections that are not kept, and which of them makes way for a newer one.
 
-use crate::Standing;
+use crate::standing::Standing;
 use ironfield_server_net::subscriber;
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};

@@ -1,6 +1,6 @@
 //! The connections of a server that keeps every caller who has a key. The API also gives each key a share of them.
 
-use crate::{AUTHENTICATION_TIMEOUT, HEAD_BYTES_MAX, IDLE_TIMEOUT, Standing};
+use crate::standing::{AUTHENTICATION_TIMEOUT, HEAD_BYTES_MAX, IDLE_TIMEOUT, Standing};
 use hyper::body::{Body, Incoming};
 use hyper::service::Service;
 use hyper::{Request, Response};

@@ -1,7 +1,7 @@
 //! What a feed keeps for each seat. It is all that a live turn needs of a player, so the seats lie side
 //! by side here, and not in their connections.
 
-use crate::ConnId;
+use crate::interface::ConnId;
 use ironfield_protocol::client::ServerMessage;
 use ironfield_protocol::{InputSeq, Time, TurnNumber, frame};
 use std::num::{NonZeroU32, NonZeroU64};

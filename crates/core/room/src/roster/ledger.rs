@@ -1,9 +1,11 @@
 //! Reads and writes a [`Ledger`]. All that is known of a seat at some turn is the sum of its entries until then.
 
-use crate::announcements::ASSIGNMENTS_MAX;
 use ironfield_protocol::ledger::{Ledger, LedgerEntry, SeatChange, Transfer};
 use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::{Exit, Occupant, Outcome, Seat, SeatResult, TurnNumber};
+
+/// The most assignments of one match. Their occupants then fit in a replay's result.
+pub(crate) const ASSIGNMENTS_MAX: u32 = 2000;
 
 /// The most substitutes that one match lists. Each further one takes the place of the one before.
 pub(super) const SUBSTITUTES_LISTED: u32 = 500;

@@ -40,7 +40,10 @@ impl Absences {
     pub fn new(spec: &MatchSpec, state: &MatchState, now: Time) -> Absences {
         let resumed = |since_ms: u64| Stopwatch {
             from: now,
-            earlier: state.clock(spec).saturating_sub(Duration::from_millis(since_ms)),
+            earlier: state
+                .timers
+                .clock(spec, state.turns)
+                .saturating_sub(Duration::from_millis(since_ms)),
         };
         let mut absences = Absences {
             seats: PerSeat::filled(spec.seats, Stopwatch::started(now)),

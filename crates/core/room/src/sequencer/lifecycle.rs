@@ -349,7 +349,8 @@ impl Lifecycle {
             _ => return,
         };
         let is_idle = matches!(state.phase, Phase::Waiting | Phase::Paused);
-        let clock = state.clock(spec) + if is_idle { now - self.since } else { Duration::ZERO };
+        let clock = state.timers.clock(spec, state.turns)
+            + if is_idle { now - self.since } else { Duration::ZERO };
         self.absences.save(expected - self.attached, clock, now, record);
     }
 

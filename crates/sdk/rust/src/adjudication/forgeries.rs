@@ -1,6 +1,6 @@
 //! From which turn on a false snapshot may have misled a player.
 
-use crate::Game;
+use crate::determinism::Game;
 use ironfield_protocol::replay::Replay;
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{Digest, TurnNumber, WonSnapshot};

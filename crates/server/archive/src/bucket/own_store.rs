@@ -1,7 +1,7 @@
 //! Reaches an `ironfield store`. The cluster's keys give the access key and the authority to trust, and each
 //! request takes the current ones, so a rotation needs no restart.
 
-use crate::Result;
+use anyhow::Result;
 use anyhow::{Context, ensure};
 use async_trait::async_trait;
 use ironfield_server_net::Keys;

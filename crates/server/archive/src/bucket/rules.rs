@@ -1,6 +1,6 @@
 //! Reads a bucket's lifecycle rules. `object_store` has no such call, but can sign its URL.
 
-use crate::Result;
+use anyhow::Result;
 use http::{Method, StatusCode};
 use ironfield_core_archive::SILENCE_MAX;
 use object_store::aws::AmazonS3;

@@ -4,7 +4,7 @@
 //! clock, which may be wrong on this machine. So each of its signatures is replaced with one by the process's clock,
 //! which the cell's other machines correct.
 
-use crate::Result;
+use anyhow::Result;
 use aws_credential_types::Credentials;
 use aws_sigv4::http_request::{
     PercentEncodingMode, SignableBody, SignableRequest, SigningSettings, UriPathNormalizationMode,
