@@ -22,6 +22,7 @@ mod players;
 mod postmortems;
 mod progress;
 mod record;
+mod recording;
 mod report_index;
 mod report_log;
 mod results;
@@ -35,6 +36,7 @@ mod size;
 mod snapshot;
 mod snapshot_vote;
 mod state;
+mod timers;
 mod vote_hashes;
 mod withdrawals;
 
