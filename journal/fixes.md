@@ -19,6 +19,7 @@ These lists were in the changelog, and keep the words of their time, which [the 
 - [A removal that was held up ousted a host that had returned](bugs/a-late-removal-ousted-a-returned-host.md).
 - [A cheat quit without a forfeit, by lying about a turn before its reissue](bugs/a-lie-about-a-turn-before-a-reissue.md).
 - [A local match promised a reload, and did not end if its bot was closed](bugs/a-local-match-promised-a-reload-and-never-ended.md).
+- [A lone viewer of a lost cell's match got 503s for a minute or more](bugs/a-lone-viewer-missed-a-lost-cells-abort.md).
 - [A lost cell's last results missed the feed and searches](bugs/a-lost-cells-last-results-missed-the-feed.md).
 - [A lost key group was replaced without a word](bugs/a-lost-key-group-was-replaced-unasked.md).
 - [A fork with `"players": []` gave an open seat a phantom player, and could keep names](bugs/a-nameless-fork-lost-an-open-seat.md).
@@ -66,7 +67,9 @@ These lists were in the changelog, and keep the words of their time, which [the 
 - [Hosts that had joined kept a retention that had been removed](bugs/joined-hosts-kept-a-removed-retention.md).
 - [A state of over 37 MiB killed a TypeScript player](bugs/large-states-wrapped-in-32-bits.md).
 - [Hosts deleted the last copies of matches while they reported the store as emptied](bugs/last-copies-released-beside-an-emptied-store.md).
+- [With many broadcasts, players uploaded one snapshot without end, and offered parts got a 404](bugs/many-broadcasts-made-players-upload-without-end.md).
 - [Machine images from before an upgrade passed for a power cut](bugs/old-images-passed-for-a-power-cut.md).
+- [One match's recorded turns filled every disk, and the cell stalled](bugs/one-loading-filled-every-disk.md).
 - [One spectator made a cell refuse every match](bugs/one-spectator-made-a-cell-refuse-matches.md).
 - [A game with its own sockets was never told that it could not join](bugs/own-sockets-never-heard-of-a-failed-join.md).
 - [One seat's padding ended a fork, or kept a match from being forked](bugs/padding-in-a-parent-ended-its-fork.md).
@@ -81,7 +84,9 @@ These lists were in the changelog, and keep the words of their time, which [the 
 - [The largest match's replay lost its ledger, and so its removals](bugs/the-largest-replay-lost-its-ledger.md).
 - [The TypeScript SDK aborted Node 20](bugs/the-sdk-aborted-node-20.md).
 - [A cell with the wrong store became a lost cell's successor](bugs/the-wrong-cell-became-a-lost-cells-heir.md).
+- [Three lone cheats kept other matches on their host from being saved](bugs/three-cheats-kept-other-matches-from-being-saved.md).
 - [A timeline and a fork got a 404 for a match that exists](bugs/two-404s-for-matches-that-exist.md).
+- [Uploads were given up just before they finished, so suspensions kept no snapshot](bugs/uploads-were-shed-just-before-they-finished.md).
 
 ## In 0.4
 
