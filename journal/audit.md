@@ -2117,7 +2117,7 @@ An independent review repeated the whole check on release builds, and added the 
 - (v) The kernel shared the cores out by session, so a scenario got 0.6 of the 2 cores that it needs. Each node now has a session of its own. `reboot`'s P8 is A6.
 - (w) The machine's load. The witness's stalls explain each of the 89 late turns of the two strict scenarios, which set none aside. In `lossy-host` nine players waited up to 2.6 s, and the witness saw stalls for 12 of those 20 s.
 - (x) **A wrong answer.** Two requests for the replay of a lost cell's match got a 404. The host looked for the replay just before the match was rescued, and for its status just after. 59a6357b fixed that, and the one run since then had no 404.
-- (y) An input that named a turn 5 s ahead waited 2,054 ms. The room caps such a wait at a second from the input's arrival, and a rebalancing had handed the input to a new leader, which began that second again. In run 7, two inputs waited up to 2,080 ms. In run 8103 ten were late, by up to 3,020 ms after two handovers a second apart. It is [a known issue](bugs/each-new-leader-made-a-far-input-wait-again.md), and the check is unchanged.
+- (y) An input that named a turn 5 s ahead waited 2,054 ms. The room caps such a wait at a second from the input's arrival, and a rebalancing had handed the input to a new leader, which began that second again. In run 7, two inputs waited up to 2,080 ms. In run 8103 ten were late, by up to 3,020 ms after two handovers a second apart. It is [a known issue](../docs/known-issues.md#far-input-waits-twice), and the check is unchanged.
 - (z) Three of five hosts lost power just after three forks were requested, which the script ends without ever joining. The logs show that their groups were held, and that `end` got a 503 for the eight minutes that were left.
   That fits the documented ten minutes for a match that no player confirms. The record and the 503s' texts were lost with the run, so **nothing in it was judged**. The script is unchanged.
 

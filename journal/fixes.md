@@ -57,7 +57,6 @@ These lists were in the changelog, and keep the words of their time, which [the 
 - [`destroyed --machine` did nothing, with status 0, at a host that had just started](bugs/destroyed-did-nothing-at-a-new-host.md).
 - [`destroyed` was accepted for a machine that other hosts were in contact with](bugs/destroyed-was-believed-beside-a-running-gateway.md).
 - [`ironfield dev` served a caller who had no key with the operator's](bugs/dev-lent-its-key.md).
-- [Each new leader made an input that named a far turn wait for another second](bugs/each-new-leader-made-a-far-input-wait-again.md).
 - [The export skipped results for good if its tables were emptied while it waited](bugs/export-skipped-results-after-its-cursor-vanished.md).
 - [In format 3, `decommission` lost the matches of two hosts that were cut off in turn](bugs/format-3-removed-hosts-that-had-met-again.md).
 - [One address with no ticket locked everybody out of WebTransport](bugs/hang-ups-filled-webtransport.md).

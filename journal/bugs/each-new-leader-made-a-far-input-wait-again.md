@@ -1,6 +1,6 @@
 # Each new leader made an input that named a far turn wait for another second
 
-**State:** fixed. **Found by:** the audit of the promises, as the known issue `far-input-waits-twice`.
+**State:** open. **Found by:** the audit of the promises, as the known issue `far-input-waits-twice`.
 
 ## How it showed
 
@@ -10,14 +10,9 @@ An input whose `not_before` was over a second ahead waited for 2 to 3 s if its m
 
 Only the leader limited the wait to a second. The edge kept the turn that the client had named, and sent that to each new leader.
 
-## Fix
+## A fix that was taken out
 
-The edge limits the turn that it keeps, once, when the input arrives.
+The edge limited the turn that it keeps to a second beyond its own newest turn, once, when the input arrived. But that turn can be out of date. An independent test
+held a gateway's turns up for 0.3 s, had a player aim 0.9 s ahead of its standby's turns, and killed the leader. The input landed three turns early, which is worse than late.
 
-## Test
-
-`a_new_leader_is_told_of_no_turn_that_was_over_a_second_ahead_when_its_input_came`.
-
-## Cost
-
-None. A client that itself sends the input again, at another edge, still begins a new second.
+The limit would have to allow for the time since the edge's newest turn, or come from the leader that first took the input.

@@ -24,9 +24,6 @@ pub struct FeedProgress {
     /// How many times the match has paused or resumed. Either one cancels all earlier requests to
     /// pause.
     pub pause_changes: u32,
-    /// The last turn that an input may now wait for, if the match's rate is known. Each new leader would otherwise count
-    /// that second again.
-    pub aim_max: Option<TurnNumber>,
 }
 
 enum Report {
@@ -72,7 +69,6 @@ impl Unsaved {
         self.forget(seen);
         match action {
             Action::Input { seq, payload, not_before } => {
-                let not_before = seen.aim_max.map_or(not_before, |it| it.min(not_before));
                 return self.take_input(seq, payload, not_before);
             }
             Action::Report { turn, hash } => self.reports.push_back(Report::Hash(turn, hash)),

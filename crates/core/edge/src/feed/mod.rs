@@ -323,11 +323,7 @@ impl Feed {
 
     /// Returns what the feed's turns have shown about which of a seat's actions are saved.
     pub fn seen(&self, seat: Seat) -> FeedProgress {
-        // The leader may have closed one turn more than this edge has seen.
-        let aim_max =
-            self.spec.as_ref().map(|it| self.head.saturating_add(TurnNumber::from(it.turn_hz) + 1));
-        let (input, pause_changes) = (self.seats[seat].saved_input, self.pause_changes);
-        FeedProgress { input, pause_changes, aim_max }
+        FeedProgress { input: self.seats[seat].saved_input, pause_changes: self.pause_changes }
     }
 
     /// Goes on from turn `next`, because the leader will send none before it.

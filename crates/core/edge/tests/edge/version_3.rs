@@ -221,16 +221,3 @@ fn players_that_can_be_given_a_new_home_are_until_the_share_is_full() {
     assert!(order(6, 100).concat().is_empty(), "that edge does not serve");
     assert_eq!(order(5, 100), [vec![], vec![], vec![5, 7, 4]]);
 }
-
-#[test]
-fn a_new_leader_is_told_of_no_turn_that_was_over_a_second_ahead_when_its_input_came() {
-    let mut rig = Rig::new();
-    let (sender, mut end) = (player(&mut rig, 0, 0), ClientEnd::new(Some(Seat(0))));
-    rig.play(5);
-    let aimed = |seq, not_before| Action::Input { seq, payload: b"", not_before };
-    [aimed(1, 15), aimed(2, 600)].into_iter().for_each(|it| send(&mut rig, sender, &mut end, it));
-    rig.play(7);
-    rig.elect(1);
-    rig.wait_ms(20);
-    assert_eq!(rig.hosts[1].actions(), [aimed(1, 15), aimed(2, 16)]);
-}
