@@ -194,17 +194,36 @@ mod tests {
         assert_eq!(alone(&[2, 3, 4, 5], &[2, 3]).groups_to_seal(), []);
     }
 
-    /// A host of version 0.4 says that a group has stopped without a survey.
+    /// Adds a host whose replica has no leader, and names these voters.
+    fn add_follower(cell: &mut Evidence, id: u32, voters: [u32; 3]) {
+        cell.reports.push(cell.reports[0].clone());
+        let at = cell.reports.len();
+        cell.reports[at - 1].status.info.id = NodeId(id);
+        let view = group(cell, at);
+        (view.role, view.log_lost, view.replicas) =
+            (Role::Follower, false, voters.map(NodeId).into());
+    }
+
+    /// A host of version 0.4 says so of an active replica.
     #[test]
-    fn nothing_is_sealed_while_any_replica_names_voters_of_which_most_remain() {
+    fn nothing_is_sealed_on_the_word_of_a_replica_that_has_made_no_survey() {
         let mut cell = alone(&[2, 3], &[2, 3]);
-        for id in [4, 5] {
-            cell.reports.push(cell.reports[0].clone());
-            let at = cell.reports.len();
-            cell.reports[at - 1].status.info.id = NodeId(id);
-            let view = group(&mut cell, at);
-            (view.log_lost, view.replicas) = (false, [2, 4, 5].map(NodeId).into());
-        }
+        [4, 5].into_iter().for_each(|id| add_follower(&mut cell, id, [2, 4, 5]));
+        group(&mut cell, 1).role = Role::Follower;
         assert_eq!(cell.groups_to_seal(), []);
+    }
+
+    #[test]
+    fn nothing_is_sealed_on_a_survey_that_passed_over_hosts_which_are_back() {
+        let mut cell = alone(&[2, 3, 4, 5], &[2, 3]);
+        [4, 5].into_iter().for_each(|id| add_follower(&mut cell, id, [2, 4, 5]));
+        assert_eq!(cell.groups_to_seal(), []);
+    }
+
+    #[test]
+    fn a_replaced_replica_does_not_keep_a_group_from_being_sealed() {
+        let mut cell = alone(&[2, 3], &[2, 3]);
+        add_follower(&mut cell, 4, [1, 2, 4]);
+        assert_eq!(cell.groups_to_seal().len(), 1);
     }
 }

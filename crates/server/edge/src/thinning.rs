@@ -52,7 +52,8 @@ fn filter(_: &mut UdpSocket, _: u32) -> io::Result<()> {
     Ok(())
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(target_os = "linux")]
+#[cfg(test)]
 mod tests {
     use super::*;
     use ironfield_server_net::{Faults, Steering};

@@ -122,6 +122,17 @@ fn an_overloaded_edge_keeps_its_players_through_a_slow_failover_but_not_for_ever
 }
 
 #[test]
+fn an_overloaded_edge_that_is_cut_off_lets_a_player_go_before_its_seat_is_dropped() {
+    let mut rig = Rig::new();
+    rig.spec.drop_after_s = 10;
+    let player = rig.player(0, 0);
+    stay_short(&mut rig, 40, &[player]);
+    rig.hosts.iter_mut().for_each(|host| host.silent = true);
+    stay_short(&mut rig, 80, &[player]);
+    assert_eq!(rig.clients[player].bye(), Some(CloseReason::Unreachable));
+}
+
+#[test]
 fn a_failovers_burst_does_not_keep_a_player_from_a_better_edge() {
     let mut rig = Rig::new();
     let player = rig.player(0, 0);

@@ -127,4 +127,12 @@ mod tests {
         ours.update_round_trip();
         assert_eq!(ours.round_trip(), GROWTH_MIN);
     }
+
+    #[test]
+    fn the_estimate_does_not_go_on_growing_after_a_hosts_last_probe() {
+        let mut ours = Contact::default();
+        ours.on_probe(1, at(40_000), answer_after(0), FRESH_FOR);
+        (0..20).for_each(|_| ours.update_round_trip());
+        assert_eq!(ours.round_trip(), GROWTH_MIN);
+    }
 }

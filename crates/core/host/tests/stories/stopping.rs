@@ -73,3 +73,22 @@ fn a_group_can_be_force_closed_as_soon_as_two_losses_are_accepted() {
     [a, b].into_iter().for_each(|it| drop(cell.call(c, Call::AcceptLoss(it)).unwrap()));
     assert_eq!(cell.call(c, Call::AcceptDamage(id.group())), Ok(Reply::Done));
 }
+
+#[test]
+fn a_group_is_not_said_to_have_stopped_once_a_host_that_the_survey_passed_over_is_heard() {
+    let mut cell = Cell::new(3);
+    let (id, [a, b, c]) = cell.play();
+    cell.cut_off.insert(c);
+    cell.stop(a);
+    cell.run_ms(5000);
+    [a, b].into_iter().for_each(|it| drop(cell.call(c, Call::AcceptLoss(it)).unwrap()));
+    cell.run_ms(100);
+    assert!(view(&mut cell, c, id).unwrap().log_lost);
+    cell.cut_off.clear();
+    let is_back = |cell: &mut Cell| cell.overview(c).hosts.iter().any(|it| it.id == b && !it.lost);
+    assert!((0..3000).any(|_| {
+        cell.run_ms(1);
+        is_back(&mut cell)
+    }));
+    assert!(!view(&mut cell, c, id).unwrap().log_lost);
+}

@@ -334,6 +334,30 @@ fn a_cell_that_was_added_beside_a_restored_etcd_gives_no_answer_as_whole() {
 }
 
 #[test]
+fn a_new_cell_does_not_go_by_an_older_one_that_has_missed_a_cell() {
+    let (mut lab, _etcd, ports) = league(&["--region eu"; 2]);
+    until("the second cell is confirmed", || {
+        let saved = std::fs::read_to_string(lab.path("data-21/registry")).ok()?;
+        (saved.matches("\"is_provisional\": false").count() == 2).then_some(())
+    });
+    (11..=13).for_each(|id| lab.kill(id));
+    start_cell(&mut lab, 3, ports[0], "--region us");
+    let in_the_us = json!({ "region": "us" });
+    (21..=23).for_each(|id| await_saved_contact(&lab, id, 31));
+    (31..=33).for_each(|id| lab.kill(id));
+    (21..=23).for_each(|id| restart_cut_off_from_etcd(&mut lab, id));
+    lab.await_members(21, 3);
+    Intruder(ports[0]).call("deleterange", b"cells/3", json!({})).unwrap();
+    (11..=13).for_each(|id| restart_cut_off_from_etcd(&mut lab, id));
+    lab.await_members(11, 3);
+    start_cell(&mut lab, 4, ports[0], "--region us");
+    await_saved_contact(&lab, 41, 41);
+    lab.await_members(41, 3);
+    let create = lab.api(41).try_send("POST /v1/matches", Some("k"), in_the_us.to_string().into());
+    assert!(create.is_none_or(|it| it.status == 503), "cell 3 may have that key");
+}
+
+#[test]
 fn a_cell_that_has_reached_neither_etcd_nor_a_new_cell_gives_no_search_as_whole() {
     let (mut lab, _etcd, ports) = league(&["--region eu"]);
     (11..=13).for_each(|id| await_saved_contact(&lab, id, 11));
