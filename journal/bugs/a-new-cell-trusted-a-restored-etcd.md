@@ -12,11 +12,15 @@ A new cell was content with any confirmed record in etcd. That shows that etcd w
 
 ## Fix
 
-A new cell stays provisional until it has a record of every cell that a host of a confirmed cell names. The first version had that host read etcd, so a new cell could not be confirmed while etcd was down, and three tests failed. It then writes its record as confirmed, so that its later starts ask nobody. If every confirmed cell was down both when the missing cell was added and until the restore, none knows of it, and this does not help.
+A new cell stays provisional until it has a record of every cell that the confirmed cells name. The first version had that host read etcd, so a new cell could not be confirmed while etcd was down, and three tests failed. It then writes its record as confirmed, so that its later starts ask nobody. 
+
+An independent test of that found two faults. The first answer was believed, though it could come from a cell that had been down, so now every confirmed cell is asked. And gateways did not ask, so one that was upgraded first refused keyed creates in a cell that 0.4 had left provisional.
+If no cell that answers knows of the missing one, this does not help.
+`a_new_cell_does_not_go_by_an_older_one_that_has_missed_a_cell` shows the first fault. The second takes a host of 0.4, and has no test here.
 
 ## What it costs
 
-One call for each host of a new cell. While every older cell is down, a new one takes no keyed create until they are retired, or it gets `init`. `a_cell_that_has_reached_neither_etcd_nor_a_new_cell_gives_no_search_as_whole` set its scene with such a create, and now leaves the key out.
+One call to each older cell from each node of a new one. While every older cell is down, a new one takes no keyed create until they are retired, or it gets `init`. `a_cell_that_has_reached_neither_etcd_nor_a_new_cell_gives_no_search_as_whole` set its scene with such a create, and now leaves the key out.
 
 ## Test
 

@@ -30,3 +30,8 @@ A new caller may wait longer at a thread that is short of time.
 ## Test
 
 `overload.rs` among the edge's stories, `only_first_packets_with_no_cookie_are_thinned_out_and_only_until_that_ends`, `an_unanswered_client_asks_ever_more_rarely` and `a_client_whose_edge_was_congested_backs_off_once_its_failover_is_late`.
+
+## A fault of the fix
+
+An independent test cut an overloaded gateway off from its hosts. It kept its players for 20 s, so with a `drop_after_s` of 10 they were dropped beside idle edges.
+The wait is now at most two thirds of that setting. `an_overloaded_edge_that_is_cut_off_lets_a_player_go_before_its_seat_is_dropped` shows it.

@@ -139,10 +139,16 @@ impl Evidence {
             let destroyed = voters.iter().filter(|&&it| is_destroyed(it)).count();
             destroyed >= 2 && voters.len() - destroyed < majority_of(voters.len())
         };
+        // A host's survey has passed over those that it takes for lost.
+        let has_asked_all = |host: NodeId| {
+            let own = self.cores().filter(|it| it.0 == host).flat_map(|(_, core)| &core.hosts);
+            own.filter(|it| it.lost).all(|it| self.report_of(it.id).is_none())
+        };
         let stopped = Group::all(self).filter(|it| it.has_stopped());
         let doomed = stopped.filter(|it| {
-            let mut lists = it.possible_voters().peekable();
-            lists.peek().is_some() && lists.all(is_doomed)
+            let mut lists = it.surveyed_voters().peekable();
+            lists.peek().is_some()
+                && lists.all(|(host, voters)| has_asked_all(host) && is_doomed(voters))
         });
         doomed.map(|it| it.status()).map(|it| (it.id, it.term)).collect()
     }

@@ -256,9 +256,14 @@ impl Edge {
         }
         let leaderless_since =
             needs_host.then(|| self.leaderless_since(now, client.feed)).flatten();
+        // A player that is sent away must have time to get into another edge before its seat is dropped.
+        let droppable_after =
+            feed.spec.as_ref().map(|it| Duration::from_secs(it.drop_after_s.into()));
+        let kept_for =
+            droppable_after.map_or(OVERLOADED_WAIT_MAX, |it| OVERLOADED_WAIT_MAX.min(it * 2 / 3));
         let is_kept = conn.is_a_player()
             && self.advice.is_overloaded(now)
-            && leaderless_since.is_none_or(|since| now - since < OVERLOADED_WAIT_MAX);
+            && leaderless_since.is_none_or(|since| now - since < kept_for);
         if let Some(since) = leaderless_since.filter(|_| !is_kept) {
             if !self.routing.is_cell_reachable && feed.match_id.cell() == self.settings.cell {
                 return Err((CloseReason::Unreachable, "this edge is cut off from its cell"));

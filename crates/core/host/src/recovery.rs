@@ -93,6 +93,14 @@ pub enum Progress {
     Unwanted,
 }
 
+/// What a survey knows of a group that has stopped.
+struct Stop {
+    /// Those of the best log.
+    members: Members,
+    /// The hosts that it did without, since their loss was accepted.
+    passed_over: Vec<NodeId>,
+}
+
 /// A replica that is recovering.
 pub struct Recovery {
     group: GroupId,
@@ -119,8 +127,8 @@ pub struct Recovery {
     caveats: Caveats,
     /// Whether this host is no member of the best log that a complete survey has approved.
     is_left_out: bool,
-    /// The members of the best log, if the latest survey was complete, and found that the group cannot go on.
-    stopped: Option<Members>,
+    /// Set if the latest survey was complete, and found that the group cannot go on.
+    stopped: Option<Stop>,
     step: Step,
     /// What each host has last said that it holds, in case the group is sealed.
     holdings_heard: BTreeMap<NodeId, SealedHolding>,
@@ -251,8 +259,9 @@ impl Recovery {
     }
 
     /// The group's members, if it has stopped: a part of its log may be on no disk, or most of its voters are lost.
-    pub fn stopped(&self) -> Option<&Members> {
-        self.stopped.as_ref()
+    pub fn stopped(&self, cx: &Context) -> Option<&Members> {
+        let stands = |it: &&Stop| it.passed_over.iter().all(|&host| cx.cell.is_lost(host));
+        self.stopped.as_ref().filter(stands).map(|it| &it.members)
     }
 
     /// Whether it only waits to be dismissed, and so will never apply its log.
@@ -465,8 +474,10 @@ impl Recovery {
             false => self.repair.judge(&Findings { group, nonce, survey, own }, cx),
         };
         let lacks_voters = has_lost_most && matches!(verdict, Verdict::Proceed);
-        self.stopped = (self.repair.is_blocked() || lacks_voters)
-            .then(|| best.map(|it| it.members.clone()).unwrap_or_default());
+        self.stopped = (self.repair.is_blocked() || lacks_voters).then(|| Stop {
+            members: best.map(|it| it.members.clone()).unwrap_or_default(),
+            passed_over: cx.cell.others().filter(|&it| cx.cell.is_lost(it)).collect(),
+        });
         match verdict {
             Verdict::Proceed if lacks_voters => self.ask_again(cx.now + REFRESH_EVERY, cx),
             Verdict::Proceed => return true,

@@ -2,7 +2,7 @@
 //!
 //! Until etcd has listed it, its number may prove to be another cell's, so it takes none. And etcd may have been emptied
 //! or restored, and so lack cells that hold idempotency keys. So a new cell's record is *provisional*, and it chooses
-//! no key's home, until it knows every cell that a confirmed one knows. An operator confirms a cluster's first cell,
+//! no key's home, until it knows every cell that the confirmed ones know. An operator confirms a cluster's first cell,
 //! unless that began without etcd.
 
 use crate::entry::Entry;
@@ -45,7 +45,7 @@ impl View {
             || self.records.values().any(|it| !it.is_provisional) && self.cells_to_ask().is_empty()
     }
 
-    /// The confirmed cells, while this node has yet to find that it knows all the cells that one of them knows.
+    /// The confirmed cells, while this node has yet to find that it knows all the cells that they know.
     pub fn cells_to_ask(&self) -> Vec<CellId> {
         let is_confirmed = |cell: &CellId| self.record(*cell).is_some_and(|it| !it.is_provisional);
         match self.knows_older_cells || is_confirmed(&self.me().info.cell) {
@@ -54,7 +54,7 @@ impl View {
         }
     }
 
-    /// Takes a confirmed cell's list of cells, and returns whether this node has a record of them all.
+    /// Takes the cells that confirmed ones have named, and returns whether this node has a record of them all.
     pub fn compare_cells(&mut self, theirs: &[CellId]) -> bool {
         self.knows_older_cells |= theirs.iter().all(|&cell| self.record(cell).is_some());
         self.knows_older_cells

@@ -63,7 +63,7 @@ pub struct View {
     pub region_of_hosts: Option<String>,
     /// A host has told this process which cells it knows. What the disk says may be out of date.
     pub has_heard_a_host: bool,
-    /// This process has found that it knows every cell that a confirmed cell knows.
+    /// This process has found that it knows every cell that the confirmed cells which answered know.
     pub knows_older_cells: bool,
     /// This node has a registry, and has not yet read it.
     pub awaits_registry: bool,

@@ -49,15 +49,17 @@ impl CellMonitor {
         }
     }
 
-    /// Asks a confirmed cell whether this new one lacks any cell that etcd has lost. Never returns.
+    /// Asks the confirmed cells whether this new one lacks any cell that etcd has lost. Never returns.
     pub(crate) async fn keep_asking_older_cells(&self) {
         loop {
             tokio::time::sleep(CHECK_EVERY).await;
-            for cell in self.membership.view().cells_to_ask() {
-                if let Ok(Cluster { cells, .. }) = self.call_cell(cell, &CheckHealth).await {
-                    self.membership.update(|view| view.compare_cells(&cells));
-                    break;
-                }
+            // One that has just returned from an outage may lack a cell too.
+            let ask = |cell| async move { self.call_cell(cell, &CheckHealth).await.ok() };
+            let answers = stream::iter(self.membership.view().cells_to_ask()).map(ask);
+            let answers = answers.buffer_unordered(CELLS_AT_ONCE).filter_map(std::future::ready);
+            let known = answers.map(|Cluster { cells, .. }| cells).concat().await;
+            if !known.is_empty() {
+                self.membership.update(|view| view.compare_cells(&known));
             }
         }
     }

@@ -61,9 +61,11 @@ impl<'a> Group<'a> {
         voters_in(self.newest().1)
     }
 
-    /// The voters by each view that names any. If every host has answered, the true ones are among them.
-    pub(crate) fn possible_voters(&self) -> impl Iterator<Item = Vec<NodeId>> {
-        self.views.values().map(|view| voters_in(view)).filter(|it| !it.is_empty())
+    /// Each host whose survey has found that the group has stopped, with the voters that it names, if any.
+    pub(crate) fn surveyed_voters(&self) -> impl Iterator<Item = (NodeId, Vec<NodeId>)> {
+        let surveys =
+            self.views.iter().filter(|(_, it)| it.log_lost && it.role == Role::Recovering);
+        surveys.map(|(&host, view)| (host, voters_in(view))).filter(|it| !it.1.is_empty())
     }
 
     pub(crate) fn has_stopped(&self) -> bool {

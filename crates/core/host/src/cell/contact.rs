@@ -51,8 +51,8 @@ pub struct Evidence {
 pub struct Contact {
     /// That host's newest stamp, and when it arrived.
     newest: Option<(Stamp, Time)>,
-    /// The latest measurement of the round trip.
-    last_round_trip: Duration,
+    /// The latest measurement of the round trip, until the estimate has taken a step towards it.
+    last_round_trip: Option<Duration>,
     /// The estimate, which follows the measurements.
     round_trip: Duration,
 }
@@ -78,14 +78,16 @@ impl Contact {
         });
         let echo = probe.echo.filter(|&(_, held)| held <= fresh_for);
         let round_trip = echo.and_then(|(stamp, held)| Some(now - (stamp.time_in(run)? + held)));
-        self.last_round_trip = round_trip.unwrap_or(self.last_round_trip);
+        self.last_round_trip = round_trip.or(self.last_round_trip);
         Evidence { hears_us: round_trip.is_some(), is_new }
     }
 
-    /// Moves the estimate towards the last measurement, once in each period of the statuses. It can
+    /// Moves the estimate towards a new measurement, once in each period of the statuses. It can
     /// only about double each time, so the old probes that a stall releases do not inflate it.
     pub fn update_round_trip(&mut self) {
-        self.round_trip = self.last_round_trip.min(2 * self.round_trip + GROWTH_MIN);
+        if let Some(measured) = self.last_round_trip.take() {
+            self.round_trip = measured.min(2 * self.round_trip + GROWTH_MIN);
+        }
     }
 }
 

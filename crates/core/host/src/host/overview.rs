@@ -112,7 +112,7 @@ impl Host {
                     matches_standing: recovery
                         .log()
                         .and_then(|log| counts.running(id, log, &mut replays_left, cx)),
-                    ..recovering_view(id, recovery, counts)
+                    ..recovering_view(id, recovery, counts, cx)
                 },
                 Replica::Sealed(_) => return None,
             };
@@ -158,8 +158,14 @@ impl Host {
     }
 }
 
-fn recovering_view(id: GroupId, recovery: &Recovery, counts: &mut LoggedMatches) -> GroupView {
-    let members = |log: &Log| recovery.stopped().cloned().unwrap_or_else(|| log.possible_members());
+fn recovering_view(
+    id: GroupId,
+    recovery: &Recovery,
+    counts: &mut LoggedMatches,
+    cx: &Context,
+) -> GroupView {
+    let members =
+        |log: &Log| recovery.stopped(cx).cloned().unwrap_or_else(|| log.possible_members());
     let members = recovery.log().map(members).unwrap_or_default();
     GroupView {
         id,

@@ -82,7 +82,7 @@ impl Replica {
 
     /// Whether a complete survey has found that its group stands still until a disk returns or an operator seals it.
     pub fn has_stopped(&self, id: GroupId, cx: &Context) -> bool {
-        matches!(self, Replica::Recovering(recovery) if recovery.stopped().is_some())
+        matches!(self, Replica::Recovering(recovery) if recovery.stopped(cx).is_some())
             && cx.cell.announcement(cx.now, id).is_none()
     }
 
