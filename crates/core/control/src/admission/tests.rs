@@ -1,3 +1,4 @@
+mod overfilling;
 mod spectators;
 
 use crate::admission::capacity::Capacity;

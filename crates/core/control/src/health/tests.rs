@@ -1,5 +1,7 @@
 //! Each test takes one piece of evidence away from a sound cell.
 
+mod crowding;
+
 use crate::drain::objection;
 use crate::health::evidence::Evidence;
 use crate::health::problem::ProblemName;

@@ -1,5 +1,7 @@
 //! What the answer about a match's timeline says after each kind of trouble, and that it says nothing else.
 
+mod reloads;
+
 use crate::cell::Cell;
 use ironfield_core_host::timeline::survey::{Answer, Survey};
 use ironfield_core_host::{Call, Reply};

@@ -60,7 +60,7 @@ fn hosts_that_a_gateway_cannot_reach_take_replicas_but_do_not_lead() {
 }
 
 /// Lets `seconds` pass, in which a gateway with players pings only `reached`.
-fn ping_for(cell: &mut Cell, reached: &[NodeId], seconds: u32) {
+pub fn ping_for(cell: &mut Cell, reached: &[NodeId], seconds: u32) {
     reached.iter().for_each(|&host| cell.tell(host, &ToHost::Heartbeat));
     for _ in 0..seconds * 10 {
         reached.iter().for_each(|&host| cell.tell(host, &ToHost::Ping));
@@ -69,7 +69,7 @@ fn ping_for(cell: &mut Cell, reached: &[NodeId], seconds: u32) {
 }
 
 /// Creates a match on the first host, and returns its id and its replicas.
-fn create_match(cell: &mut Cell) -> (MatchId, Vec<NodeId>) {
+pub fn create_match(cell: &mut Cell) -> (MatchId, Vec<NodeId>) {
     let Ok(Reply::Id(id)) = cell.call(HOSTS[0], Call::Allocate) else { panic!("no id") };
     let spec = MatchSpec { start_timeout_s: 0, abandon_after_s: 86_400, ..Default::default() };
     let Ok(Reply::Status(status)) = cell.call(HOSTS[0], create_call(id, spec)) else {

@@ -13,7 +13,7 @@ const RIVALS_EDGE: EdgeId = EdgeId(2);
 const RIVALS_NODE: NodeId = NodeId(98);
 const QUITTER: Seat = Seat(1);
 
-fn join(cell: &mut Cell, edge: EdgeId, feed: u64, match_id: MatchId, seat: Seat) {
+pub fn join(cell: &mut Cell, edge: EdgeId, feed: u64, match_id: MatchId, seat: Seat) {
     let (feed, conn, generation) = (FeedId(feed), feed, Default::default());
     let open = ToHost::Open { feed, match_id, from: None, urgency: Urgency::Player };
     let attach = ToHost::Attach {

@@ -5,6 +5,7 @@ mod copies;
 mod failover;
 mod inputs;
 mod long_path;
+mod prediction;
 mod random;
 mod renewal;
 mod resync;
