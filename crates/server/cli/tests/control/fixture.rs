@@ -219,6 +219,24 @@ fn play_out(api: &Api, id: MatchId, passes: &[Pass], first: impl FnOnce()) -> Ma
     ended
 }
 
+/// Up to format 4, a fork's status wrongly showed no `second_hand` backers of the snapshot that it took over.
+fn as_its_parent_says(recorded: &Value, expected: &Expected) -> Value {
+    let mut answer = recorded.clone();
+    for status in answer.get_mut("matches").and_then(Value::as_array_mut).into_iter().flatten() {
+        *status = as_its_parent_says(status, expected);
+    }
+    let statuses = expected.answers.values().filter(|it| it["id"].is_string());
+    let parents = statuses.filter(|it| it["id"] == recorded["parent"]["id"]);
+    for snapshot in parents.filter_map(|it| it["archived_snapshots"].as_array()).flatten() {
+        if snapshot["claim"] == recorded["archived_snapshots"][0]["claim"]
+            && let Some(shown) = answer.pointer_mut("/archived_snapshots/0/second_hand")
+        {
+            *shown = snapshot["second_hand"].clone();
+        }
+    }
+    answer
+}
+
 fn assert_it_answers_as_before(api: &Api, expected: &Expected) {
     let id = expected.archived.id;
     assert_eq!(api.status_once(id, |_| true), expected.archived);
@@ -236,7 +254,7 @@ fn assert_it_answers_as_before(api: &Api, expected: &Expected) {
                 .unwrap()
                 .truncate(recorded["seats"].as_array().unwrap().len());
         }
-        assert_eq!(difference(recorded, &now), None, "{path}");
+        assert_eq!(difference(&as_its_parent_says(recorded, expected), &now), None, "{path}");
     }
     let events = feed(api);
     for recorded in &expected.events {
