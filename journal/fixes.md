@@ -26,6 +26,7 @@ These lists were in the changelog, and keep the words of their time, which [the 
 - [A new cell trusted a restored etcd, and made matches twice](bugs/a-new-cell-trusted-a-restored-etcd.md).
 - [Each new leader began every absence again, so a quitter could escape its forfeit](bugs/a-new-leader-began-each-absence-again.md).
 - [A node held at format 3 showed defaults for another cell's match](bugs/a-node-held-at-format-3-showed-defaults.md).
+- [A host that had been paused went on hearing a dead one](bugs/a-paused-host-heard-a-dead-one.md).
 - [Every replay got a 404 after a move to a prefix with `ñ` or `~`](bugs/a-prefix-was-percent-encoded.md).
 - [A cell that was refused for its number had already written to the real cell's archive](bugs/a-refused-cell-wrote-to-anothers-archive.md).
 - [A no-show forfeited in a fork, though its substitute had come](bugs/a-relieved-no-show-forfeited-in-a-fork.md).
@@ -44,7 +45,6 @@ These lists were in the changelog, and keep the words of their time, which [the 
 - [`accept-archive` was undone by a late write, by itself at another host, or said that nothing had changed](bugs/accept-archive-was-undone.md).
 - [`accept-loss` force-closed groups beside a destroyed machine](bugs/accept-loss-force-closed-groups.md).
 - [Fix](bugs/an-abort-kept-a-replaced-turn.md).
-- [At an abort, waiting inputs got no notice](bugs/an-abort-said-nothing-of-waiting-inputs.md).
 - [An aborted match had the replay of an ended one](bugs/an-aborted-match-had-the-replay-of-an-ended-one.md).
 - [An `assign` undid a later `remove` that was answered](bugs/an-assignment-undid-a-repeated-removal.md).
 - [A cell of 0.3 was closed without a wait for its keys](bugs/an-old-cell-was-closed-without-waiting-for-its-keys.md).

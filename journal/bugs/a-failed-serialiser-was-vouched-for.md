@@ -25,3 +25,5 @@ C's first call still cannot fail, since no bytes is a valid state. The header sa
 ## Test
 
 `csharp_vouches_only_for_bytes_that_it_has_and_moves_states_of_every_size`, `a_lazy_state_whose_function_has_failed_is_not_uploaded`, and `web/test/sizes.test.ts`.
+
+TypeScript's guard first asked only for a `length`. An independent test passed it a string, which became an empty state too, so it now asks for bytes.

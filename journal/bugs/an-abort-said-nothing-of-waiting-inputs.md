@@ -1,6 +1,6 @@
 # At an abort, waiting inputs got no notice
 
-**State:** fixed. **Found by:** an independent test of the SDKs.
+**State:** open in part. **Found by:** an independent test of the SDKs.
 
 ## How it showed
 
@@ -12,9 +12,11 @@ The `Bye` of an abort completed the session by hand, and left out the step that 
 
 ## Fix
 
-It takes the same way as an ending. But that `Bye` may come without the turns that were kept, and `InputLost` would be false of an input in one of those.
-So an input that such a turn may hold still gets no notice, and only the replay can say.
+An input that was never sent is reported as lost. One that was sent still gets no notice, and only the replay can say what became of it.
+
+The first fix also called an input lost if the turns that the `Bye` said were kept could not hold it. An independent test showed that to be false in 8 games of 8:
+the group's live copy added turns afterwards, and one of them had the input. A replica that returns can do the same at any time, so no count is final.
 
 ## Test
 
-`at_an_abort_the_waiting_inputs_are_lost_unless_a_kept_turn_that_never_came_may_hold_them`.
+`at_an_abort_only_the_inputs_that_were_never_sent_are_called_lost`.

@@ -80,7 +80,7 @@ test("saved states take none of the 4 GiB that a process's clients share", (t) =
 
 test("a state that is no array of bytes is refused, and not taken for an empty one", (t) => {
   const { client, edge } = join(t);
-  for (const state of [Promise.resolve(Uint8Array.of(1)), undefined])
+  for (const state of [Promise.resolve(Uint8Array.of(1)), undefined, "{}", Float64Array.of(0.5)])
     assert.throws(() => client.save(0, 1n, state as never), TypeError);
   assert.equal(edge.claim.length, 0);
 });

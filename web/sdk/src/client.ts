@@ -135,8 +135,9 @@ export class Client {
    * in case the room asks for it.
    */
   save(turn: number, hash: bigint, state: Uint8Array): void {
-    // A promise, for example, would be copied as no bytes, and the seat would vouch for those.
-    if (typeof state?.length !== "number") throw new TypeError("the state is not a Uint8Array");
+    // A promise or a string would be copied as no bytes, and the seat would vouch for those.
+    if (state?.BYTES_PER_ELEMENT !== 1 && !Array.isArray(state))
+      throw new TypeError("the state is not a Uint8Array");
     const copy = new Uint8Array(state);
     this.network.call((now) => this.session.save(now, turn, checkU64(hash), copy));
   }

@@ -277,11 +277,10 @@ impl Outbox {
         }
     }
 
-    /// Reports the waiting inputs as lost, because no more turns will arrive. One that may be in the `missed`
-    /// turns goes on waiting, since nothing true can be said of it.
-    pub fn abandon(&mut self, missed: Range<TurnNumber>, out: &mut Output) {
-        let is_lost =
-            |it: &Pending| it.first_turn.is_none_or(|it| it.max(missed.start) >= missed.end);
+    /// Reports the waiting inputs as lost, because no more turns will arrive. A match that `is_aborted` may yet be given
+    /// later turns from another copy, so nothing true can then be said of an input that was sent.
+    pub fn abandon(&mut self, is_aborted: bool, out: &mut Output) {
+        let is_lost = |it: &Pending| !is_aborted || it.first_turn.is_none();
         for inputs in [&mut self.former_inputs, &mut self.inputs] {
             inputs
                 .iter()

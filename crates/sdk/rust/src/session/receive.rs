@@ -469,8 +469,6 @@ impl Session {
     fn complete(&mut self) {
         self.state = SessionState::Complete;
         self.close_all();
-        // The `Bye` of an abort may come without the turns that were kept.
-        let missed = self.received_turns()..self.cut_off_at.unwrap_or(0);
-        self.outbox.abandon(missed, &mut self.out);
+        self.outbox.abandon(self.cut_off_at.is_some(), &mut self.out);
     }
 }
