@@ -4,6 +4,8 @@ mod attachments;
 mod cut_offs;
 mod expiry;
 mod feed;
+mod marks;
 mod restores;
 mod rig;
+mod slow_store;
 mod write_once;
