@@ -28,6 +28,7 @@ pub struct History {
     /// The groups of which two replicas were on machines that have been destroyed. Only they may lose anything.
     pub doomed: BTreeSet<GroupId>,
     pub destroyed: BTreeSet<NodeId>,
+    pub force_closes_ordered: BTreeSet<GroupId>,
     pub are_keys_doomed: bool,
     pub ids_given: BTreeSet<NodeId>,
 }

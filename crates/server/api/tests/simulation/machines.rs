@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 const REMOVE_AFTER: Duration = ms(15_000);
 const STORM_LASTS: Duration = ms(70_000);
 
-async fn start_cell(old_builds: &[NodeId]) -> (World, TempDir) {
+pub async fn start_cell(old_builds: &[NodeId]) -> (World, TempDir) {
     let old_builds = old_builds.iter().copied().collect();
     let cell = Cell { remove_after: REMOVE_AFTER, old_builds, ..Cell::default() };
     let (world, keys) = world::start(Handle::current(), cell).await;
@@ -85,7 +85,7 @@ pub async fn launch(world: &World) -> NodeId {
 }
 
 /// Keeps five machines.
-async fn scale(world: World) {
+pub async fn scale(world: World) {
     loop {
         sleep(ms(fastrand::u64(..10_000))).await;
         let alive = {

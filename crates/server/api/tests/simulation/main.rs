@@ -2,18 +2,21 @@
 //!
 //! The store is in memory, and the network delays, drops and repeats calls. A seed picks the faults, and what
 //! a backend and an operator ask meanwhile. `clients` checks every answer against what they were told before.
-//! No player connects, and there is no etcd. Only `lost_cell` has a second cell.
+//! `ledger` checks every change of the store as it is made, and `world` every force-close.
+//! No player connects, and there is no etcd. A second cell shares only the store with the first.
 //!
 //! `IRONFIELD_SEEDS=100..200` plays other seeds. With a single one, the servers' log is printed too.
 
 mod apart;
 mod clients;
 mod host;
+mod ledger;
 mod lost_cell;
 mod machines;
 mod network;
 mod rescues;
 mod store;
+mod store_faults;
 mod strangers;
 mod world;
 

@@ -24,6 +24,7 @@ fn in_two_cells(story: impl AsyncFnOnce(&World, &World)) {
         let (lost, _keys) = world::start_cell(Handle::current()).await;
         let heir = lost.neighbour(CellId(1)).await;
         Box::pin(story(&lost, &heir)).await;
+        [lost, heir].into_iter().for_each(|it| assert_eq!(it.finish().violation, None));
     });
 }
 
@@ -35,11 +36,11 @@ async fn play(world: &World) -> MatchId {
     made.json::<Created>().unwrap().status.id
 }
 
-fn stop(world: &World) {
+pub fn stop(world: &World) {
     HOSTS.into_iter().for_each(|host| world.lock().stop(host, world.now()));
 }
 
-fn give_up(heir: &World) {
+pub fn give_up(heir: &World) {
     let identity = Identity { cell: CellId(0), ..Identity::default() };
     let record =
         CellRecord { identity, retired: true, heir: Some(CellId(1)), ..Default::default() };
@@ -48,7 +49,7 @@ fn give_up(heir: &World) {
     }
 }
 
-async fn objects(world: &World, folder: &str) -> Vec<Path> {
+pub async fn objects(world: &World, folder: &str) -> Vec<Path> {
     let store = world.lock().objects.clone();
     store.list(Some(&folder.into())).map_ok(|it| it.location).try_collect().await.unwrap()
 }
@@ -302,6 +303,7 @@ fn force_close(destroyed: usize) {
             say_destroyed(world, host).await;
         }
         if stale.is_empty() {
+            world.lock().history.force_closes_ordered.insert(older.group());
             let line = format!("POST /v1/groups/{}/accept-damage", older.group());
             assert_eq!(insist(world, &line, None, Value::Null).await.status, 200);
         }
@@ -312,6 +314,7 @@ fn force_close(destroyed: usize) {
         assert!(turns >= played, "{turns} of {played} turns were kept");
         assert_eq!(events(world, &mut String::new(), older).await.last(), Some(&(turns, false)));
         assert_eq!(objects(world, &format!("live/0/{}", older.group())).await, []);
+        assert_eq!(world.finish().violation, None);
     });
 }
 

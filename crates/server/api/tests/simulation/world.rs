@@ -2,8 +2,10 @@
 
 use crate::clients::{self, History};
 use crate::host::{Disk, Host};
+use crate::ledger::Ledger;
+use crate::store::StoreFault;
 use ironfield_core_host::{Block, Input};
-use ironfield_protocol::{CellId, NodeId, Time, frame};
+use ironfield_protocol::{CellId, GroupId, NodeId, Time, frame};
 use ironfield_server_net::{Keys, clock};
 use object_store::memory::InMemory;
 use std::collections::{BTreeMap, BTreeSet};
@@ -51,6 +53,9 @@ pub struct Cell {
     pub exported: Vec<Vec<Block>>,
     pub objects: Arc<InMemory>,
     pub is_store_down: bool,
+    pub store_fault: Option<StoreFault>,
+    /// The voters of each group, as its latest leader had them, with that leader's term.
+    pub voters: BTreeMap<GroupId, (u64, Vec<NodeId>)>,
     /// Whether calls are being delayed, dropped and repeated.
     pub is_stormy: bool,
     /// How many times a host has stopped or started, or the partition has changed.
@@ -76,10 +81,32 @@ impl Cell {
     }
 
     pub fn stop(&mut self, id: NodeId, now: Time) {
+        self.note_voters();
         let Some(host) = self.hosts.remove(&id) else { return };
         self.stopped.insert(id, host.crash());
         self.changes += 1;
         self.tend_links(now);
+    }
+
+    fn note_voters(&mut self) {
+        for it in self.hosts.values().flat_map(|it| it.core.active_replicas()).filter(|it| it.leads)
+        {
+            let term = it.log.last().term;
+            if self.voters.get(&it.group).is_none_or(|known| known.0 <= term) {
+                self.voters.insert(it.group, (term, it.log.possible_members().voters));
+            }
+        }
+    }
+
+    /// A group that some host has force-closed unasked, although at most one of its voters is destroyed.
+    fn needless_force_close(&self) -> Option<GroupId> {
+        let History { destroyed, force_closes_ordered, .. } = &self.history;
+        let voters = |group| self.voters.get(group).map(|it| &it.1).into_iter().flatten();
+        let stopped = self.hosts.values().flat_map(|it| it.core.stopped_groups().groups);
+        BTreeSet::from_iter(stopped)
+            .difference(force_closes_ordered)
+            .find(|&group| voters(group).filter(|it| destroyed.contains(it)).count() < 2)
+            .copied()
     }
 
     /// Closes the connections that have lost their path, and opens those that both ends' memberships admit.
@@ -147,6 +174,8 @@ impl Cell {
 #[derive(Clone)]
 pub struct World {
     cell: Arc<Mutex<Cell>>,
+    /// It is shared by the cells of one store.
+    pub ledger: Arc<Mutex<Ledger>>,
     pub number: CellId,
     pub keys: Keys,
     /// Where the hosts run passes and searches.
@@ -174,8 +203,10 @@ impl World {
     pub fn expect(&self, holds: bool, otherwise: impl FnOnce() -> String) {
         if !holds {
             let what = format!("at {:?}: {}", self.began.elapsed(), otherwise());
-            self.note(format_args!("VIOLATION {what}"));
-            self.lock().outcome.violation.get_or_insert(what);
+            self.lock().outcome.violation.get_or_insert_with(|| {
+                tracing::error!("VIOLATION {what}");
+                what
+            });
         }
     }
 
@@ -200,6 +231,7 @@ impl World {
         self.cut_off([].into());
         HOSTS.into_iter().for_each(|host| self.start(host));
         self.lock().is_store_down = false;
+        self.lock().store_fault = None;
         self.lock().is_stormy = false;
     }
 
@@ -230,7 +262,10 @@ impl World {
             let (now, mut ousted) = (self.now(), Vec::new());
             let mut cell = self.lock();
             cell.step(now, unix_at_start + (now - Time::ZERO));
+            let mut needless = None;
             if now >= redial_at {
+                cell.note_voters();
+                needless = cell.needless_force_close();
                 redial_at = now + REDIAL_EVERY;
                 cell.tend_links(now);
                 ousted.extend(
@@ -238,6 +273,7 @@ impl World {
                 );
             }
             drop(cell);
+            self.expect(needless.is_none(), || format!("{needless:?} is force-closed needlessly"));
             for (id, why) in ousted {
                 let is_removed = matches!(why, ironfield_server_membership::Ousted::Removed(_));
                 self.expect(is_removed, || format!("host {id} has stopped: {why}"));
@@ -302,7 +338,8 @@ pub async fn start(background: Handle, cell: Cell) -> (World, TempDir) {
     let folder = tempfile::tempdir().unwrap();
     let keys = Keys::generate(folder.path(), &[]).unwrap();
     let (number, began) = (CellId(0), Instant::now());
-    (World { cell, number, keys, background, began }.started().await, folder)
+    let world = World { cell, ledger: Arc::default(), number, keys, background, began };
+    (world.started().await, folder)
 }
 
 /// Plays one seed: a calm start, a storm, and then a calm in which the cell must become whole again.
