@@ -1,5 +1,6 @@
 //! One host's process: its real API and archive, and its real core on a disk in memory.
 
+use crate::frozen_clocks::while_ticking;
 use crate::network::{Wire, url_of};
 use crate::store::Connection;
 use crate::world::{Cell, Run, World, ms};
@@ -28,7 +29,8 @@ use tokio::sync::mpsc;
 const LINGER: Duration = ms(2000);
 const REPLACE_AFTER: Duration = ms(10_000);
 
-static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics::install().unwrap());
+/// The recorder calibrates a clock of its own.
+static METRICS: LazyLock<Metrics> = LazyLock::new(|| while_ticking(|| Metrics::install().unwrap()));
 
 /// What outlasts a process. A crash loses nothing, since each write is synced at once.
 #[derive(Default)]

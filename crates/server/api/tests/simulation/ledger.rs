@@ -39,11 +39,11 @@ impl Saved {
 /// The most that a live copy has had of a match.
 #[derive(Clone, Copy, Default)]
 pub struct Copied {
-    /// No deletion may take any of this away.
     pub all: Saved,
-    /// No write may either. It leaves out the last turns in a list that was stored ahead of older segments. The next
-    /// list names a segment for those, which waits its turn.
-    in_order: Saved,
+    /// The same without the last turns, which are in the list itself.
+    in_segments: Saved,
+    /// Whether its group's newest list names a segment that is not stored.
+    is_behind: bool,
 }
 
 #[derive(Default)]
@@ -51,6 +51,8 @@ pub struct Ledger {
     /// Every change that has reached the store, in that order.
     pub sent: Vec<Change>,
     pub copied: BTreeMap<MatchId, Copied>,
+    /// How many turns were in a list, and are in a segment that the next list has overtaken.
+    pub turns_dropped: TurnNumber,
     /// Where the first write of each object is in `sent`.
     first_sent: BTreeMap<Path, usize>,
     /// Each piece as it was last written, so that it is decoded only once.
@@ -69,6 +71,7 @@ impl Change {
             }
             Change::Delete(_) => at_once(objects.delete(path)).map(|()| None)?,
         };
+        world.note(format_args!("the store makes {self}"));
         let harm = world.ledger.lock().unwrap().judge(&objects, self, before).err();
         world.expect(harm.is_none(), || format!("{self} {}", harm.unwrap()));
         Ok(answer)
@@ -147,8 +150,14 @@ impl Ledger {
         let copy = self.read_copy(&list(objects, &format!("live/{cell}/{group}")));
         for (&id, now) in &copy {
             let once = self.copied.entry(id).or_default();
-            once.in_order = once.in_order.and(now.in_order);
-            once.all = if is_write { once.in_order } else { once.all }.and(now.all);
+            once.in_segments = once.in_segments.and(now.in_segments);
+            once.all = once.all.and(now.all);
+            // This is the known bug of `a_list_that_is_stored_ahead_of_its_segments_drops_no_turns`.
+            if is_write && now.is_behind {
+                let left = once.in_segments.and(now.all);
+                self.turns_dropped += once.all.turns - left.turns;
+                once.all.turns = left.turns;
+            }
         }
         let archive = list(objects, &format!("replays/{cell}/{group}"));
         for (id, Copied { all: once, .. }) in self.copied.iter().filter(|it| it.0.group() == group)
@@ -180,11 +189,8 @@ impl Ledger {
                 let has_result = room.phase.is_over() && cut_off.is_none();
                 Saved { has_result, turns: listed.turns.min(turns as TurnNumber) }
             };
-            let tail = Some(&listed.tail);
-            copy.insert(
-                *id,
-                Copied { all: saved(tail), in_order: saved(tail.filter(|_| !is_behind)) },
-            );
+            let (all, in_segments) = (saved(Some(&listed.tail)), saved(None));
+            copy.insert(*id, Copied { all, in_segments, is_behind });
         }
         copy
     }

@@ -9,6 +9,7 @@
 
 mod apart;
 mod clients;
+mod frozen_clocks;
 mod host;
 mod ledger;
 mod lost_cell;

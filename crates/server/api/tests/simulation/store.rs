@@ -75,7 +75,6 @@ impl Connection {
         }
         tokio::spawn(async move {
             sleep(LATENESS_MAX.mul_f64(fastrand::f64())).await;
-            world.note(format_args!("the store makes {change} late"));
             change.make(&world).ok();
         });
         Err(failure("it has timed out"))
