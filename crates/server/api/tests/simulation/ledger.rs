@@ -42,12 +42,24 @@ pub struct Copied {
     pub all: Saved,
     /// The same without the last turns, which are in the list itself.
     in_segments: Saved,
+    /// How many turns it has, by its lists.
+    played: TurnNumber,
     /// Whether its group's newest list names a segment that is not stored.
     is_behind: bool,
 }
 
+impl Copied {
+    /// What must be left of it. A result is archived with all its turns or with none.
+    pub fn due(self) -> Saved {
+        let is_partial = self.all.has_result && self.all.turns < self.played;
+        Saved { turns: if is_partial { 0 } else { self.all.turns }, ..self.all }
+    }
+}
+
 #[derive(Default)]
 pub struct Ledger {
+    /// While this is so, the store must keep all that it had, and is not held to what old writes bring back.
+    pub is_repeating: bool,
     /// Every change that has reached the store, in that order.
     pub sent: Vec<Change>,
     pub copied: BTreeMap<MatchId, Copied>,
@@ -148,10 +160,10 @@ impl Ledger {
         is_write: bool,
     ) -> Result<(), String> {
         let copy = self.read_copy(&list(objects, &format!("live/{cell}/{group}")));
-        for (&id, now) in &copy {
+        for (&id, now) in copy.iter().filter(|_| !self.is_repeating) {
             let once = self.copied.entry(id).or_default();
             once.in_segments = once.in_segments.and(now.in_segments);
-            once.all = once.all.and(now.all);
+            (once.all, once.played) = (once.all.and(now.all), once.played.max(now.played));
             // This is the known bug of `a_list_that_is_stored_ahead_of_its_segments_drops_no_turns`.
             if is_write && now.is_behind {
                 let left = once.in_segments.and(now.all);
@@ -160,11 +172,11 @@ impl Ledger {
             }
         }
         let archive = list(objects, &format!("replays/{cell}/{group}"));
-        for (id, Copied { all: once, .. }) in self.copied.iter().filter(|it| it.0.group() == group)
-        {
+        for (id, once) in self.copied.iter().filter(|it| it.0.group() == group) {
+            let once = once.due();
             let left = archived(&archive, *id).into_iter().chain(copy.get(id).map(|it| it.all));
             let left = left.reduce(Saved::and);
-            if left.is_none_or(|it| it.and(*once) != it) {
+            if left.is_none_or(|it| it.and(once) != it) {
                 return Err(format!("leaves {left:?} of {id}, of which the store had {once:?}"));
             }
         }
@@ -190,7 +202,7 @@ impl Ledger {
                 Saved { has_result, turns: listed.turns.min(turns as TurnNumber) }
             };
             let (all, in_segments) = (saved(Some(&listed.tail)), saved(None));
-            copy.insert(*id, Copied { all, in_segments, is_behind });
+            copy.insert(*id, Copied { all, in_segments, played: listed.turns, is_behind });
         }
         copy
     }

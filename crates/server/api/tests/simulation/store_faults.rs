@@ -2,7 +2,7 @@
 //! are destroyed, and under a lost cell and its heir. In the end it carries out its old requests again.
 
 use crate::clients;
-use crate::ledger::{Copied, Saved};
+use crate::ledger::Saved;
 use crate::lost_cell::{get, replay};
 use crate::machines::{self, destroy, say_destroyed};
 use crate::rescues::{give_up, objects, stop};
@@ -122,7 +122,8 @@ async fn check_endings(world: &World) -> BTreeMap<MatchId, MatchStatus> {
         known.entry(id).or_default();
     }
     let mut endings = BTreeMap::new();
-    for (id, Copied { all: copied, .. }) in known {
+    for (id, copied) in known {
+        let copied = copied.due();
         let answer = get(world, format!("matches/{id}")).await;
         let Some(status) = answer.json::<MatchStatus>() else {
             world.expect(false, || format!("{id} had {copied:?}, and gets {:?}", answer.body));
@@ -132,11 +133,14 @@ async fn check_endings(world: &World) -> BTreeMap<MatchId, MatchStatus> {
         world.expect(now.and(copied) == now, || format!("{id} had {copied:?}, and has {now:?}"));
         if status.room.phase.is_over() {
             world.count("endings checked");
-            let (told, turns) = (feed.get(&id), replay(world, id).await.turn_count());
+            let told = feed.get(&id);
+            let (turns, due) = match status.turns_lost {
+                true => (0, copied.turns),
+                false => (replay(world, id).await.turn_count(), now.turns),
+            };
             world
                 .expect(told == Some(&now), || format!("{id} has {now:?}, and its event {told:?}"));
-            world
-                .expect(turns == now.turns, || format!("{id} has {now:?}, and its replay {turns}"));
+            world.expect(turns == due, || format!("the replay of {id} has {turns} of {due} turns"));
             world.expect(found.contains(&id), || format!("a complete search lacks {id}"));
             endings.insert(id, MatchStatus { leader: None, replicas: Vec::new(), ..status });
         }
@@ -151,10 +155,12 @@ async fn check_and_repeat(world: &World) {
     let mut changes = world.ledger.lock().unwrap().sent.clone();
     fastrand::shuffle(&mut changes);
     world.note("the store makes earlier changes again");
+    world.ledger.lock().unwrap().is_repeating = true;
     for change in &changes[..changes.len() / 2] {
         world.count("changes repeated");
         change.make(world).ok();
     }
+    world.ledger.lock().unwrap().is_repeating = false;
     let hosts = Vec::from_iter(world.lock().hosts.keys().copied());
     hosts.iter().for_each(|&host| world.lock().stop(host, world.now()));
     hosts.iter().for_each(|&host| world.start(host));
