@@ -5,6 +5,7 @@
 //! match's state, which runs ahead of the [`Room`]. Anything that leaves the server must rest on
 //! saved state, which is why some methods also take the `Room`.
 
+mod absences;
 mod announcing;
 mod archive_reads;
 mod archive_writes;
@@ -204,7 +205,7 @@ impl Sequencer {
     /// Notes that the seat's connection has gone, and was last heard at `heard`.
     pub fn detach(&mut self, heard: Time, seat: Seat) {
         if self.lifecycle.attached().contains(seat) {
-            self.lifecycle.detach(heard, seat);
+            self.lifecycle.detach(heard, seat, &self.spec, &self.record.state);
             self.uploads.detach(heard, seat);
         }
     }
@@ -236,7 +237,7 @@ impl Sequencer {
                 cov_mark::hit!(hedged_input_taken);
                 self.inputs.offer(seat, seq, payload, not_before, state);
             }
-            Action::Report { turn, hash } if !state.has_no_say(seat, turn) => {
+            Action::Report { turn, hash } if !state.came_after(seat, turn) => {
                 self.detector.receive(seat, turn, hash, state.turns);
                 self.note_report_by_standby(seat, turn);
             }
@@ -289,9 +290,10 @@ impl Sequencer {
                     self.inputs.offer(seat, seq, payload, not_before, state);
                 }
             }
-            // A seat that has left may still watch, but it has no say about the turns after that.
+            // A seat that has left may still watch, but it has no say about the turns after that. Nor has a
+            // new occupant about those before it came.
             Action::Report { turn, .. } | Action::Vouch(SnapshotClaim { turn, .. })
-                if state.roster.had_left_before(seat, turn) || state.has_no_say(seat, turn) => {}
+                if state.roster.had_left_before(seat, turn) || state.came_after(seat, turn) => {}
             Action::Finish if state.roster.left.contains(seat) => {}
             Action::Report { turn, hash } => self.detector.receive(seat, turn, hash, state.turns),
             Action::Vouch(claim) => self.vouch(seat, claim),

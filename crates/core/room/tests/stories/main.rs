@@ -1,5 +1,6 @@
 //! A match's rules as short stories, told through the public interface.
 
+mod continuations;
 mod divergence;
 mod endings;
 mod forks;
@@ -19,3 +20,4 @@ mod senders;
 mod sizes;
 mod snapshots;
 mod table;
+mod timers;

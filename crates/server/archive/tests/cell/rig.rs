@@ -259,6 +259,11 @@ impl ironfield_server_archive::Cell for Host<'_> {
         self.cell.inherited.lock().unwrap().clone()
     }
 
+    /// Each inherited cell was retired into the one before it.
+    fn former_holders(&self, owner: CellId) -> Vec<CellId> {
+        self.inherited().into_iter().rev().skip_while(|&it| it != owner).collect()
+    }
+
     async fn probe(&self, host: NodeId, probe: Probe) -> Result<ProbeAnswer> {
         Ok(self.reach(host)?.answer_probe(probe))
     }
