@@ -43,4 +43,6 @@ A seed plays 90 s of faults, in about 5 s of processor time. With the eight fixe
 
 The first sweep, of 160 seeds, found no bug in the server.
 
+The store has since been given [more faults](simulated-store-faults.md).
+
 **Not simulated:** players, gateways, etcd and other cells, lost or restored disks, TLS and HTTP's framing, the audit, and older formats.
