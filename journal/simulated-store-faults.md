@@ -19,4 +19,20 @@ Two checks run in every scene, the older ones included:
 - **That a repeated write adds nothing.** An old list can bring back turns that the bug above had dropped. Repeats must lose nothing and change no status, but what they bring back need not be kept.
 - **That seeds repeated.** One of the first 24 did not. The feed's batches and the store's objects were dated in real seconds. Stopping the wall clock alone did not help, since a process advances its time by the monotonic one. The test program now stops both. Our first try hung, because the metrics' recorder spins until time has passed.
 
+## What it finds
+
+Seven fixes were taken out in turn, by a small edit that brings back the old behaviour. The three sweeps found three of them. The written stories were not run for this.
+
+| Bug | Seeds that found it |
+|---|---|
+| [A force-close deleted the live copy unread](bugs/a-force-close-deleted-the-live-copy-unread.md) | 1 of 8 |
+| [A second look deleted live copies unread](bugs/a-second-look-deleted-live-copies-unread.md) | 5 of 8 |
+| [A lost cell's last results missed the feed](bugs/a-lost-cells-last-results-missed-the-feed.md) | 2 of 8 |
+| [A damaged piece cost every later turn](bugs/a-damaged-piece-cost-a-rescue-every-later-turn.md) | 0 of 40. Only reads are garbled, so a later pass can mend it |
+| [A search was complete during a rescue](bugs/a-search-was-complete-during-a-rescue.md) | 0 of 39. Searches are checked only afterwards |
+| [An aborted match had the replay of an ended one](bugs/an-aborted-match-had-the-replay-of-an-ended-one.md) | 0 of 39 |
+| [A replaced replica force-closed a group](bugs/a-replaced-replica-force-closed-a-group.md) | 0 of 29 |
+
+No planted bug has tripped the check of force-closes. It does fail when it is made to ask for three destroyed voters.
+
 **Not simulated:** a store that is wrongly dated, emptied or restored, retention, and an operator who wipes, moves or retires at random.
