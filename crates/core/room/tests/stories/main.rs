@@ -21,3 +21,4 @@ mod sizes;
 mod snapshots;
 mod table;
 mod timers;
+mod uploads;
