@@ -18,8 +18,11 @@ Two checks run in every scene, the older ones included:
 - **That every turn in a copy is archived.** A match that had ended, and whose copy has a gap, gets its result and no replay, as the manual says. The turns before the gap are deleted with the copy.
 - **That a repeated write adds nothing.** An old list can bring back turns that the bug above had dropped. Repeats must lose nothing and change no status, but what they bring back need not be kept.
 - **That seeds repeated.** One of the first 24 did not. The feed's batches and the store's objects were dated in real seconds. Stopping the wall clock alone did not help, since a process advances its time by the monotonic one. The test program now stops both. Our first try hung, because the metrics' recorder spins until time has passed.
+- **That seeds then repeated.** One that passed alone failed once beside other tests, and two played differently. Temporary folders are named from the seed, and a crashed host's tasks go on writing to a folder that has been deleted, which another test of that seed could make again. Each name is now unique. We did not catch such a write in the act, but 32 seeds then played alike alone and side by side.
 
 ## What it finds
+
+Seeds 200 to 259 and 1,000 to 1,099 of each sweep found nothing more. Seeds 100 to 199 had shown the wrong guesses above.
 
 Seven fixes were taken out in turn, by a small edit that brings back the old behaviour. The three sweeps found three of them. The written stories were not run for this.
 

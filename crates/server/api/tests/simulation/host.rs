@@ -61,7 +61,7 @@ impl Host {
         let format_max =
             if cell.old_builds.contains(&run.node) { Format::FLOOR } else { Format::NEWEST };
         // The tasks of the last run go on, cut off from everything, so they must not share its files.
-        let files = tempfile::tempdir().unwrap();
+        let files = crate::world::new_folder();
         disk.files.take().inspect(|old| copy_folder(old.path(), files.path()));
         let (id, cluster, data) =
             (run.node, ClusterId::default(), disk.files.insert(files).path().to_owned());

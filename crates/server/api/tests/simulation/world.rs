@@ -9,6 +9,7 @@ use ironfield_protocol::{CellId, GroupId, NodeId, Time, frame};
 use ironfield_server_net::{Keys, clock};
 use object_store::memory::InMemory;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tempfile::TempDir;
@@ -24,6 +25,15 @@ const STORM_LASTS: Duration = ms(90_000);
 
 pub const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
+}
+
+/// A folder whose name no other test ever has. Random names come from the seed, so tests that run side by side draw the
+/// same ones, and a crashed host goes on writing to a folder that it has given up.
+pub fn new_folder() -> TempDir {
+    static MADE: AtomicU64 = AtomicU64::new(0);
+    let prefix =
+        format!("simulation-{}-{}-", std::process::id(), MADE.fetch_add(1, Ordering::Relaxed));
+    TempDir::with_prefix(prefix).unwrap()
 }
 
 /// One process, from its start to its end.
@@ -335,7 +345,7 @@ pub async fn start_cell(background: Handle) -> (World, TempDir) {
 /// The same, with the settings in `cell`.
 pub async fn start(background: Handle, cell: Cell) -> (World, TempDir) {
     let cell = Arc::new(Mutex::new(cell));
-    let folder = tempfile::tempdir().unwrap();
+    let folder = new_folder();
     let keys = Keys::generate(folder.path(), &[]).unwrap();
     let (number, began) = (CellId(0), Instant::now());
     let world = World { cell, ledger: Arc::default(), number, keys, background, began };
