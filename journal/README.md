@@ -212,6 +212,7 @@ before the first release.
 | [instruments](instruments.md) | The load tester reports its own lag, and the simulator runs UDP and fills edges. |
 | [reference-game](reference-game.md) | The demo game is cheap to run, yet exposes any wrong byte. |
 | [audit](audit.md) | What an independent client and checker found under faults. |
+| [simulated-store-faults](simulated-store-faults.md) | The control plane's simulation has a faulty store, and judges each change as it is made. |
 | [first-day](first-day.md) | What tripped up a newcomer who followed the documents. |
 
 ## Older words
