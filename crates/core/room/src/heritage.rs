@@ -38,7 +38,7 @@ pub enum HeritageError {
 }
 
 /// The most snapshots of its recorded turns that a match is told of. It gets the oldest, since a forgery excuses all who
-/// leave after it.
+/// leave its sittings after it.
 const RECORDED_SNAPSHOTS_MAX: usize = 512;
 
 /// Reads all the turns of a match, of which a new one is to have the first.
@@ -52,15 +52,17 @@ pub struct LogReader {
     assigned_at: BTreeMap<Seat, TurnNumber>,
     /// The turn that says `Left` of each seat's last occupant.
     left_at: BTreeMap<Seat, TurnNumber>,
+    /// The first turn of each sitting before the cut.
+    starts: Vec<TurnNumber>,
     turns_read: TurnNumber,
 }
 
 impl LogReader {
     /// The cut comes after `wanted` turns, or before the turn in which the match began to end. `spec` must be valid.
     pub fn new(spec: MatchSpec, wanted: TurnNumber) -> LogReader {
-        let (assigned_at, left_at) = Default::default();
+        let (assigned_at, left_at, starts) = Default::default();
         let room = Room::new(spec, true);
-        LogReader { room, wanted, cut: None, assigned_at, left_at, turns_read: 0 }
+        LogReader { room, wanted, cut: None, assigned_at, left_at, starts, turns_read: 0 }
     }
 
     /// Takes the next turn, and returns whether it comes before the cut.
@@ -72,6 +74,7 @@ impl LogReader {
         }
         for event in turn.events() {
             match event {
+                Event::Started { .. } if self.cut.is_none() => self.starts.push(turn.number()),
                 Event::Left { seat } => _ = self.left_at.entry(seat).or_insert(turn.number()),
                 Event::Assigned { seat, .. } => {
                     self.left_at.remove(&seat);
@@ -91,6 +94,28 @@ impl LogReader {
         self.room.state.overgrowth(bytes, bytes_max, self.room.spec().seats).must_end
     }
 
+    /// The snapshots before the cut. Each is listed once for the sitting of its turn, and again for each later one that
+    /// had it, which tells a referee whom it may have misled.
+    fn snapshots(&self, remarks: &Remarks) -> Vec<WonSnapshot> {
+        // What the match itself had was taken over by every sitting in between.
+        let own = remarks.snapshots.iter().map(|it| (it, usize::MAX));
+        let all = remarks.recorded_snapshots.iter().map(|it| (it, 1)).chain(own);
+        let mut all = Vec::from_iter(all.filter(|(it, _)| it.turn < self.room.turns()));
+        all.sort_by_key(|(it, _)| it.turn);
+        let mut listed: Vec<WonSnapshot> = Vec::new();
+        for (&won, times) in all {
+            let sittings =
+                1 + self.starts.len() - self.starts.partition_point(|&it| it <= won.turn);
+            let of_turn = listed.iter().rev().take_while(|it| it.turn == won.turn);
+            let so_far =
+                of_turn.filter(|it| (it.hash, it.digest) == (won.hash, won.digest)).count();
+            let times = times.min(sittings - so_far).min(RECORDED_SNAPSHOTS_MAX - listed.len());
+            let seats = won.seats & SeatSet::all(self.room.spec().seats);
+            listed.extend(std::iter::repeat_n(WonSnapshot { seats, ..won }, times));
+        }
+        listed
+    }
+
     /// The seats as they were at the cut. A match that has no ledger is known by its result so far, and by its status if
     /// there is one.
     pub fn finish(
@@ -103,15 +128,8 @@ impl LogReader {
         let state = &self.room.state;
         let cut = self.cut.unwrap_or(Cut::after_all(state.turns));
         let seats = SeatSet::all(self.room.spec().seats);
-        let snapshots = remarks.recorded_snapshots.iter().chain(&remarks.snapshots);
-        let snapshots = snapshots.filter(|it| it.turn < state.turns);
-        let mut snapshots =
-            Vec::from_iter(snapshots.map(|&it| WonSnapshot { seats: it.seats & seats, ..it }));
-        snapshots.sort_by_key(|it| it.turn);
-        snapshots.dedup_by_key(|it| (it.turn, it.hash, it.digest));
-        snapshots.truncate(RECORDED_SNAPSHOTS_MAX);
         let mut heritage = Heritage {
-            snapshots,
+            snapshots: self.snapshots(remarks),
             turns: state.turns,
             left: state.roster.left,
             is_named: true,

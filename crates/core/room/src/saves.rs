@@ -4,13 +4,14 @@
 //! so a fork takes over its backing too, and withdraws it by the same rules as its parent would have.
 
 use crate::Room;
-use crate::record::ReportEntry;
 use crate::state::MatchState;
 use crate::withdrawals::Backing;
 use ironfield_protocol::api::{ArchivedSnapshot, Relative};
 use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::format::{Format, Since};
-use ironfield_protocol::{Link, MatchSpec, PassGeneration, SeatSet, TurnNumber, WonSnapshot};
+use ironfield_protocol::{
+    Link, MatchSpec, PassGeneration, SeatSet, StateHash, TurnNumber, WonSnapshot,
+};
 use serde::{Deserialize, Serialize};
 
 /// The most archived snapshots that a match remembers.
@@ -74,6 +75,11 @@ impl MatchState {
         self.ending.is_some() || self.saves.suspended_at.is_some()
     }
 
+    /// The hash of a recorded turn's snapshot, and the seats that still back it at first hand.
+    pub fn inherited_word(&self, turn: TurnNumber) -> Option<(StateHash, SeatSet)> {
+        self.snapshot_votes.first_hand_word(turn).filter(|_| turn < self.recorded_turns())
+    }
+
     /// The archived snapshots that still have their backing, oldest first.
     fn archived_snapshots(&self) -> impl DoubleEndedIterator<Item = ArchivedSnapshot> {
         self.saves.archived.iter().filter_map(|&(claim, link)| {
@@ -133,12 +139,6 @@ impl Room {
             self.state.saves.note_archived(snapshot.claim, snapshot.link);
             let dissenters = Some(snapshot.dissenters).filter(|it| !it.is_empty());
             self.state.saves.dissent = dissenters.map(|it| Box::new((snapshot.claim.turn, it)));
-            // A hash that withdraws the snapshot is then flagged, as it would have been in the parent.
-            let (SnapshotClaim { turn, hash, .. }, spec) = (snapshot.claim, self.spec().clone());
-            for seat in backing.backers.iter().filter(|_| format >= Format(5)) {
-                let entry = ReportEntry::Report { turn, seat, hash };
-                self.report_log.append(entry, self.state.turns, &spec);
-            }
         }
     }
 

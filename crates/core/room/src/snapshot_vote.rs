@@ -204,6 +204,16 @@ impl SnapshotVotes {
         (won == claim).then_some(backing)
     }
 
+    /// The hash of the old win of `turn`, and the seats that have vouched for it and still back it.
+    pub fn first_hand_word(&self, turn: TurnNumber) -> Option<(StateHash, SeatSet)> {
+        if turn > self.newest {
+            return None;
+        }
+        let win = self.withdrawals.win_at(turn)?;
+        let Standing::Backed(Backing { backers, .. }) = win.standing else { return None };
+        Some((win.hash, backers & win.bytes?.vouchers))
+    }
+
     /// The seats whose first hash or claim for a claim's turn is another.
     pub fn dissenters(&self, claim: SnapshotClaim) -> SeatSet {
         let recent = self.get(claim.turn).map(|vote| (&vote.hashes, Some(vote.bytes_of(claim))));

@@ -161,9 +161,13 @@ impl Withdrawals {
         self.old_wins.iter()
     }
 
+    pub fn win_at(&self, turn: TurnNumber) -> Option<&Win> {
+        let at = self.old_wins.binary_search_by_key(&turn, |win| win.turn).ok()?;
+        Some(&self.old_wins[at])
+    }
+
     pub fn win_of(&self, claim: SnapshotClaim) -> Option<&Win> {
-        let at = self.old_wins.binary_search_by_key(&claim.turn, |win| win.turn).ok()?;
-        Some(&self.old_wins[at]).filter(|win| win.hash == claim.hash)
+        self.win_at(claim.turn).filter(|win| win.hash == claim.hash)
     }
 
     /// The backing of an old win that still stands.

@@ -183,11 +183,7 @@ fn judge<G: Game>(
                 recovered = SeatSet::from_iter(who(true)) - who(false).collect();
             }
             for &Statement { seat, word, made_in } in hashes {
-                // A fork's flags show the hash that a seat had for the snapshot which the fork took over.
-                let is_second_hand = turn.number() < forgeries.start
-                    && won
-                        .is_some_and(|it| word == Word::Hash(it.hash) && !it.seats.contains(seat));
-                let is_lie = is_false(word) && forgeries.first.is_none() && !is_second_hand;
+                let is_lie = is_false(word) && forgeries.first.is_none();
                 let former = former_occupant(result, seat, made_in);
                 if is_lie || !is_false(word) {
                     support.note((seat, former), word.claim(), turn.number(), !is_lie);

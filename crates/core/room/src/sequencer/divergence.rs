@@ -355,6 +355,19 @@ impl DivergenceDetector {
             reported.add(mark);
             self.append(mark, record);
         }
+        // What a snapshot's backers said in the parent is compared only once one of them goes back on it. Otherwise
+        // forgers would outvote a fork's players before an official could remove them, and for good.
+        if let Some((backed, backers)) = record.state.inherited_word(turn)
+            && backed != hash
+            && backers.contains(seat)
+        {
+            for seat in backers.iter() {
+                let former = ReportEntry::Report { turn, seat, hash: backed };
+                if self.reports.entry(turn).or_default().add(former) {
+                    self.append(former, record);
+                }
+            }
+        }
         let entry = ReportEntry::Report { turn, seat, hash };
         if !self.reports.entry(turn).or_default().add(entry) {
             return;

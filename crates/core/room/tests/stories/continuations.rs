@@ -95,7 +95,6 @@ fn no_fork_of_a_fork_blames_a_player_who_only_loaded_a_forgery() {
     for generation in 0..3 {
         table = fork(&table, turn + 1);
         gather(&mut table);
-        // The flag shows the hash that cat had in the parent.
         table.report(2, turn, TRUE);
         table.run(20);
         end(&mut table);
@@ -141,6 +140,74 @@ fn a_false_hash_that_withdraws_a_forks_first_snapshot_is_flagged() {
         end(&mut table);
         assert_eq!((&table.withdrawn, table.flagged()), (&vec![turn], vec![turn]));
         assert_eq!(ruling(&table).dishonest, seats(&[1]));
+    }
+}
+
+#[test]
+#[should_panic(expected = "nothing was flagged")]
+fn a_second_hand_backer_that_withdraws_a_forks_first_snapshot_is_flagged() {
+    let spec = MatchSpec { snapshot_every_turns: 45, ..spec(3) };
+    let mut parent = lobby(spec, &["ann", "bob", ""], Policy::default());
+    (0..2).for_each(|seat| parent.join(seat));
+    parent.run(1);
+    vouch_for_next(&mut parent, seats(&[0, 1]), TRUE);
+    assign(&mut parent, 2, "cat").unwrap();
+    parent.join(2);
+    parent.run(5);
+    let turn = suspend_with_snapshot(&mut parent, seats(&[0, 2]), TRUE);
+    let mut table = fork(&parent, ALL);
+    gather(&mut table);
+    table.report(2, turn, FORGED);
+    table.run(30);
+    assert_eq!(table.withdrawn, [turn]);
+    assert_eq!(table.flagged(), [turn], "nothing was flagged");
+}
+
+#[test]
+fn a_fork_compares_no_hash_of_a_removed_forger_or_of_a_forgerys_loader() {
+    let mut parent = with_a_forgery();
+    let turn = suspend_with_snapshot(&mut parent, seats(&[0, 1, 3]), FORGED);
+    let mut table = fork(&parent, turn + 1);
+    for seat in [0, 1].map(Seat) {
+        table.order(Order::Remove(seat, table.room.pass_generation(seat))).unwrap();
+    }
+    (2..4).for_each(|seat| table.join(seat));
+    table.run(5);
+    assert_eq!(table.room.phase(), Phase::Playing);
+    (2..4).for_each(|seat| table.report(seat, turn, TRUE));
+    table.run(30);
+    assert_eq!(table.flagged(), [0u32; 0]);
+}
+
+#[test]
+fn a_forgery_excuses_a_later_sittings_quitter_only_if_that_sitting_had_the_snapshot() {
+    let mut first = with_a_forgery();
+    suspend_with_snapshot(&mut first, seats(&[0, 1, 3]), FORGED);
+    // That withdraws the snapshot, in a fork that never starts.
+    let without_forgers = |table: &Table| {
+        let mut table = fork(table, ALL);
+        assert!(substitute(&mut table, 0, "ann") && substitute(&mut table, 1, "bob"));
+        table.run(1);
+        assert_eq!(table.room.archived_snapshots(), []);
+        fork(&table, ALL)
+    };
+    // The forks before the `clean`th take the forgery over, and dan quits the `quit`th.
+    for (clean, quit) in (0..3).flat_map(|clean| (0..3).map(move |quit| (clean, quit))) {
+        let mut table = fork(&first, ALL);
+        for sitting in 0..4 {
+            table = match sitting == clean {
+                true => without_forgers(&table),
+                false => fork(&table, ALL),
+            };
+            gather(&mut table);
+            table.run(5);
+            if sitting == quit {
+                table.act(2, Action::Leave);
+            }
+            table.run(5);
+        }
+        end(&mut table);
+        assert_eq!(losers(&table).contains("dan"), quit >= clean, "{clean} {quit}");
     }
 }
 

@@ -10,9 +10,12 @@ pub(super) struct Forgeries<'a> {
     pub start: TurnNumber,
     /// The turn of the first false snapshot that this match had.
     pub first: Option<TurnNumber>,
-    /// The same for the matches that played its recorded turns. Their worlds ended with them, so it excuses nobody who
-    /// came to this one.
-    first_recorded: Option<TurnNumber>,
+    /// For each false one of the matches that played its recorded turns, its turn and the end of the last sitting that
+    /// had it. Their worlds ended with them, so it excuses nobody who came to a later one.
+    recorded_spans: Vec<(TurnNumber, TurnNumber)>,
+    /// The first turn of each recorded sitting.
+    recorded_starts: Vec<TurnNumber>,
+    /// A snapshot is listed once for each sitting that had it.
     recorded: &'a [WonSnapshot],
 }
 
@@ -20,10 +23,12 @@ impl<'a> Forgeries<'a> {
     pub fn new(replay: &'a Replay) -> Forgeries<'a> {
         let starts =
             replay.turns().filter(|it| it.events().any(|it| matches!(it, Event::Started { .. })));
+        let mut starts = Vec::from_iter(starts.map(|it| it.number()));
         Forgeries {
-            start: starts.last().map_or(0, |it| it.number()),
+            start: starts.pop().unwrap_or(0),
             first: None,
-            first_recorded: None,
+            recorded_spans: Vec::new(),
+            recorded_starts: starts,
             recorded: &replay.remarks().recorded_snapshots,
         }
     }
@@ -33,17 +38,20 @@ impl<'a> Forgeries<'a> {
         let is_false = |won: &WonSnapshot| {
             won.hash != world.hash() || won.digest.is_some_and(|it| it != Digest::of(&world.save()))
         };
-        if turn < self.start
-            && self.first_recorded.is_none()
-            && self.recorded.iter().filter(|it| it.turn == turn).any(is_false)
-        {
-            self.first_recorded = Some(turn);
+        let of_turn = self.recorded.iter().filter(|it| it.turn == turn && turn < self.start);
+        let forged =
+            Vec::from_iter(of_turn.filter(|it| is_false(it)).map(|it| (it.hash, it.digest)));
+        let times_listed = forged.iter().map(|won| forged.iter().filter(|&it| it == won).count());
+        if let Some(sittings) = times_listed.max() {
+            let end = self.recorded_starts.iter().filter(|&&it| it > turn).nth(sittings - 1);
+            self.recorded_spans.push((turn, end.copied().unwrap_or(TurnNumber::MAX)));
         }
     }
 
     /// Whether one may have misled a player after so many `turns`, in this match or, if it `is_recorded`, an earlier one.
     pub fn precede(&self, turns: TurnNumber, is_recorded: bool) -> bool {
-        let recorded = self.first_recorded.filter(|_| is_recorded);
-        self.first.into_iter().chain(recorded).any(|it| it < turns)
+        self.first.is_some_and(|it| it < turns)
+            || is_recorded
+                && self.recorded_spans.iter().any(|&(at, end)| at < turns && turns <= end)
     }
 }
