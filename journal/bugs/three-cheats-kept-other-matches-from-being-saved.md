@@ -30,3 +30,8 @@ would let a burst of honest saves on slow links all upload at once.
 
 Cheats still delay a save by that time: 14 s for a state of 1 MiB, and 74 s for 15 MiB. If they claim no more than it does, it waits
 that long for each 192 MiB that is ahead of it. An upload slower than 2 Mbit/s may have to be repeated, if the archive is down too.
+
+## A fault of the fix
+
+The smallest request could always overtake. An independent test saved 24 matches of 12 MiB again and again, and one of 15 MiB waited for 412 s.
+Now the requests that have overtaken one must leave room for it. `an_endless_supply_of_smaller_saves_does_not_starve_a_larger_one` shows that.

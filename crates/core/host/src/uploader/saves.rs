@@ -5,6 +5,7 @@
 //!
 //! A reservation rests on a seat's word, and the seat may then upload as slowly as it can. So a request is not kept
 //! waiting by one that has been held for longer than the request's own upload should take, nor by larger requests.
+//! Those that overtake a request leave room for it, so it waits only for the ones that came before it.
 
 use super::backoff::Writer;
 use crate::interface::{Job, SnapshotTask};
@@ -76,10 +77,25 @@ impl Saves {
     /// Grants the oldest request if that fits, or else the smallest, and returns its room.
     pub fn grant(&mut self, now: Time) -> Option<MatchId> {
         (0..BUDGETS.len()).find_map(|budget| {
-            let (&(_, oldest), &(.., smallest)) =
+            let (&(_, oldest), &(len, _, smallest)) =
                 self.queues[budget].first().zip(self.by_len[budget].first())?;
-            [oldest, smallest].into_iter().find(|&room| self.try_grant(now, room))
+            if self.try_grant(now, oldest) {
+                return Some(oldest);
+            }
+            (self.may_overtake(oldest, len) && self.try_grant(now, smallest)).then_some(smallest)
         })
+    }
+
+    /// Whether that request would fit beside all that have come after it and got space, and one more of this length.
+    fn may_overtake(&self, waiting: MatchId, len: usize) -> bool {
+        let Reservation { len: wanted, since, .. } = self.reservations[&waiting];
+        let granted = self.reservations.values().filter(|it| it.granted_at.is_some());
+        let kept = self.pinned.values().chain(self.writes.values());
+        let held =
+            granted.map(|it| (it.since, it.len)).chain(kept.map(|it| (it.since, it.packed.len())));
+        let later = held.filter(|&(at, len)| at > since && budget_of(len) == budget_of(wanted));
+        len < wanted
+            && later.map(|it| it.1).sum::<usize>() + len + wanted <= BUDGETS[budget_of(wanted)]
     }
 
     fn try_grant(&mut self, now: Time, room: MatchId) -> bool {
@@ -233,5 +249,22 @@ mod tests {
         };
         assert_eq!(rooms.iter().filter_map(pin).count(), 2);
         assert_eq!(saves.bytes(), 4 * LEN);
+    }
+
+    #[test]
+    fn an_endless_supply_of_smaller_saves_does_not_starve_a_larger_one() {
+        let (mut saves, large) = (Saves::default(), MatchId([0; 16]));
+        let after = |ms| Time::ZERO + Duration::from_millis(ms);
+        let mut uploading = Vec::from_iter((1..=16).map(|it| MatchId([it; 16])));
+        assert!(uploading.iter().all(|&room| saves.reserve(Time::ZERO, room, 12 << 20)));
+        assert!(!saves.reserve(after(1), large, 15 << 20));
+        let is_granted = (1..=32).any(|step| {
+            // The oldest upload ends, and its match asks again.
+            let now = after(400 * step);
+            saves.reserve(now, uploading.remove(0), 12 << 20);
+            uploading.extend(std::iter::from_fn(|| saves.grant(now)));
+            uploading.contains(&large)
+        });
+        assert!(is_granted);
     }
 }
