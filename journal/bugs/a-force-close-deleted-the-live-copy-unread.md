@@ -15,9 +15,12 @@ The first running host deleted the copy of every announced seal, and nothing rea
 The core deletes no such copy any more. It names the stopped groups, and the archive rescues them as it does a lost cell's, once the running replicas have archived what they have.
 A match that the copy lists gets a 503 until then, searches call the cell incomplete, and `close-cell` waits.
 
+An independent test of this fix found that such a match could not be forked if the last disk lacked a segment and was ahead of the copy. The disk's cut-off prevails, and has `turns_lost`, which a fork refused although the copy's turns were served as the replay.
+A fork of a cut-off now takes whatever replay is served. The status still counts the disk's turns, since the rescue does not join the copy's segments to the disk's tail.
+
 ## Test
 
-`a_force_close_keeps_the_turns_of_the_copy_that_its_last_disk_lacks` and `a_group_that_no_disk_remembers_is_rescued_from_its_copy`.
+`a_force_close_keeps_the_turns_of_the_copy_that_its_last_disk_lacks`, `a_group_that_no_disk_remembers_is_rescued_from_its_copy` and `a_sealed_match_whose_disk_lacks_a_segment_is_forked_from_the_turns_of_its_live_copy`.
 The older tests of what the disks alone keep now remove the copy first, since whether it had their last turns was a matter of timing.
 
 ## Cost

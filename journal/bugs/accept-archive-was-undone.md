@@ -20,9 +20,13 @@ Each order drew a random mark and replaced the store's with no condition, and ev
 
 We first meant to give marks rising names. That costs a listing in every check of the store, and 0.3 and 0.4 would not see them. Sending the order to the lowest host would have cured only the third symptom.
 
+An independent test of this fix found that hosts undid a void mark in a cell that was set up again on an accepted archive. Its hosts had recorded no move, though the mark said `move 1`.
+So the void said `move 0`, and passed for a late write. A void and an order now both count on from the greater of the two numbers.
+We left the record at 0, since hosts of 0.4 in the same cell record that for the same mark.
+
 ## Test
 
-`a_mark_that_lands_after_a_later_order_stops_no_host`, `a_backup_with_an_earlier_mark_does_not_pass_for_a_late_write`, `the_same_order_at_every_host_at_once_is_in_effect` and `an_order_that_a_host_has_not_heard_of_does_not_succeed`.
+`a_mark_that_lands_after_a_later_order_stops_no_host`, `a_backup_with_an_earlier_mark_does_not_pass_for_a_late_write`, `the_same_order_at_every_host_at_once_is_in_effect`, `a_cell_that_is_set_up_again_on_its_archive_counts_on_from_its_mark` and `an_order_that_a_host_has_not_heard_of_does_not_succeed`.
 
 ## Cost
 

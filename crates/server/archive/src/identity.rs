@@ -73,6 +73,9 @@ struct Saved {
     feed_expired_before: u64,
     #[serde(default)]
     tally: Tally,
+    /// Whether the store has taken [the object that ends a copy](Store::end_path).
+    #[serde(default)]
+    has_end: bool,
     /// Format 3 cannot read the file without this.
     #[serde(skip_deserializing)]
     comparers: messages::Comparers,
@@ -85,14 +88,11 @@ struct Saved {
 struct Tally {
     disk: u64,
     serial: u64,
-    /// Whether the store has also taken [the object that ends a copy](Store::end_path).
-    #[serde(default)]
-    has_end: bool,
 }
 
 impl Default for Tally {
     fn default() -> Tally {
-        Tally { disk: crate::random(), serial: 0, has_end: false }
+        Tally { disk: crate::random(), serial: 0 }
     }
 }
 
@@ -125,6 +125,7 @@ impl Identity {
         store.proof.expected().writes = may_look_for_writes.then(Vec::new);
         // A record that is damaged is learnt again from the other hosts.
         let saved = files::load::<Saved>(&home.data.join(RECORD_FILE));
+        store.proof.expected().has_end = saved.as_ref().is_some_and(|it| it.has_end);
         let has_endpoint =
             |it: &&Saved| it.endpoint.as_ref().is_none_or(|it| it == store.endpoint());
         let own = Whereabouts {
@@ -459,6 +460,7 @@ impl Archive {
                 endpoint,
                 feed_expired_before: state.own.feed_expired_before,
                 tally: state.tally,
+                has_end: self.store.proof.expected().has_end,
                 comparers: Default::default(),
             };
             state.own.record.clone().map(saved).filter(|it| Some(it) != state.saved.as_ref())

@@ -204,6 +204,14 @@ impl Api {
         })
     }
 
+    /// Forks a match for nobody in particular, as one that was sealed can be.
+    pub fn fork_unnamed(&self, id: MatchId, key: &str) -> Result<Created, ApiError> {
+        self.json(Method::POST, &format!("/v1/matches/{id}/fork"), |it| {
+            let body = serde_json::json!({ "players": [] });
+            it.header("Idempotency-Key", key).timeout(TRANSFER_TIMEOUT).json(&body)
+        })
+    }
+
     pub fn replay(&self, id: MatchId) -> Result<Vec<u8>, ApiError> {
         self.call(Method::GET, &format!("/v1/matches/{id}/replay"), |it| {
             it.timeout(TRANSFER_TIMEOUT)

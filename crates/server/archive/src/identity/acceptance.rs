@@ -43,7 +43,7 @@ impl Archive {
         ensure!(digest(&all) == as_of, "the archive has changed since the command was given");
         ensure!(all.iter().all(|it| it.sees_token), "the hosts find different archives at {place}");
         let records = all.iter().filter_map(|host| host.record.as_ref());
-        let last = records.map(|it| (it.moves, it.mark.clone())).max();
+        let last = records.map(|it| (it.count(), it.mark.clone())).max();
         let (moves, origin) = last.unwrap_or((0, as_of.to_string()));
         let mark = Mark::derived(&self.identity.home.cluster, &(origin + &place), moves + 1);
         Ok(Acceptance(Record { moves: moves + 1, place, mark }))

@@ -20,6 +20,14 @@ pub struct Record {
     pub mark: String,
 }
 
+impl Record {
+    /// The count from which the next mark goes on. A cell that was set up again on its archive has recorded no move,
+    /// whatever its mark says, and a mark of version 0.4 or older says nothing.
+    pub(super) fn count(&self) -> u64 {
+        self.moves.max(crate::store::Mark(&self.mark).moves().unwrap_or(0))
+    }
+}
+
 /// What one host asks another.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inquiry {

@@ -60,10 +60,10 @@ impl Archive {
     pub(super) fn doubt_store(&self, state: &mut State, record: Option<Record>) {
         (state.own.record, state.problem) = (record, Some(super::IS_CHECKING.into()));
         // An operator has accepted whatever the store lacks.
-        (state.tally.serial, state.tally.has_end) = (0, false);
+        state.tally.serial = 0;
         (state.own.awaits_order, state.was_emptied) = (false, false);
         let mut expected = self.store.proof.expected();
-        (expected.standing, expected.anchor) = (Standing::Doubted, None);
+        (expected.standing, expected.anchor, expected.has_end) = (Standing::Doubted, None, false);
         expected.writes.iter_mut().for_each(Vec::clear);
         self.store.proof.review.notify_one();
     }

@@ -100,14 +100,16 @@ impl Archive {
         Ok(Verdict::Right)
     }
 
-    /// Before a store is used again, something that it lacks although it has its mark. A copy brings the mark and the
-    /// feed long before the last of the matches.
+    /// Something that the store lacks although it has its mark. A copy brings the mark and the feed long before the last
+    /// of the matches.
     async fn first_missing_from_copy(&self) -> Result<Option<String>> {
-        let (has_end, was_emptied) = {
-            let state = self.identity.state();
-            (state.tally.has_end && !self.store.is_confirmed(), state.was_emptied)
-        };
-        let mut paths = Vec::from_iter(has_end.then(|| self.store.end_path()));
+        // A store in use that has also lost the check-in has gone back, perhaps to a release that stored no end.
+        if !self.store.has_end().await?
+            && (!self.store.is_confirmed() || self.store.has_check_in().await?)
+        {
+            return Ok(Some(self.store.end_path()));
+        }
+        let (mut paths, was_emptied) = (Vec::new(), self.identity.state().was_emptied);
         let now = ironfield_server_net::clock::unix_s();
         let age = |it: &Anchor| Duration::from_secs(now.saturating_sub(it.stored_unix_s));
         let is_kept =
@@ -133,7 +135,7 @@ impl Archive {
         if self.store.proof.expected().check_in.is_none() {
             let end = self.store.put_empty(self.store.end_path());
             let (recorded, end) = tokio::join!(self.store.record_founding(founding), end);
-            self.identity.state().tally.has_end |= end.is_ok();
+            self.store.proof.expected().has_end |= end.is_ok();
             recorded?;
         }
         let serial = earlier.iter().map(|it| it.serial).max().unwrap_or(0) + 1;
@@ -154,7 +156,7 @@ impl Archive {
     async fn void_mark(&self, record: &Record) -> Result<Verdict> {
         tracing::error!("the store has lost this host's latest writes");
         let origin = format!("{} is void", record.mark);
-        let void = Mark::derived(&self.identity.home.cluster, &origin, record.moves);
+        let void = Mark::derived(&self.identity.home.cluster, &origin, record.count());
         self.attempt(self.store.replace_mark(void)).await;
         Ok(Verdict::Incomplete("finds that the store has been restored from a backup".into()))
     }

@@ -30,6 +30,10 @@ impl<'a> Mark<'a> {
         both.is_some_and(|(ours, theirs)| ours.0 == theirs.0 && ours.1 < theirs.1)
     }
 
+    pub fn moves(self) -> Option<u64> {
+        Some(self.parts()?.1)
+    }
+
     pub fn receipt_path(self, cell: CellId) -> String {
         format!("{}/{cell}/receipts/{}", layout::CELLS, self.number())
     }

@@ -1,13 +1,14 @@
 //! The proof that the store is the cell's, and has all that was put in it.
 //!
 //! A mistyped prefix, an emptied bucket and a restored backup all answer "not found" like a sound store. So after each
-//! such answer, and after each write, a host looks for three things that its store must have:
+//! such answer, and after each write, a host looks for four things that its store must have:
 //!
 //! - the cell's *mark*, which another store and an emptied one lack;
 //! - the *anchor*, which is the last batch of the feed that this host has heard of, so any backup that lacks a result
 //!   lacks it too;
 //! - this host's latest [check-in](super::check_ins), which follows any other write of its own within seconds, and
-//!   until then that write itself.
+//!   until then that write itself;
+//! - the [end](Store::end_path), if this host has stored it. A copy that is under way has the others long before that.
 
 use super::Store;
 use super::mark::Mark;
@@ -63,7 +64,9 @@ pub struct Expected {
     pub anchor: Option<Anchor>,
     /// The path of this run's latest check-in.
     pub check_in: Option<String>,
-    /// Whether this host has stored an object since.
+    /// Whether this host has ever stored the end. Version 0.4 and older store none.
+    pub has_end: bool,
+    /// Whether this host has stored an object since its check-in.
     pub has_written: bool,
     /// When those that no batch follows were stored, and their paths. It is `None` if objects expire too soon for this.
     pub writes: Option<Vec<(Instant, String)>>,
@@ -124,13 +127,15 @@ impl Store {
     async fn check(&self) -> Result<bool> {
         let Standing::Confirmed(own) = self.standing() else { return Ok(self.is_confirmed()) };
         let anchor = Vec::from_iter(self.proof.expected().anchor);
-        let (mark, lost, has_check_in, has_writes) = tokio::try_join!(
+        let (mark, lost, has_check_in, has_writes, has_end) = tokio::try_join!(
             self.read_mark(Some(&own)),
             self.first_lost(anchor),
             self.has_check_in(),
-            self.has_latest_writes()
+            self.has_latest_writes(),
+            self.has_end()
         )?;
-        let is_in_place = mark == Some(own) && lost.is_none() && has_check_in && has_writes;
+        let is_in_place =
+            mark == Some(own) && lost.is_none() && has_check_in && has_writes && has_end;
         self.proof.expected().has_failed_check = !is_in_place;
         if !is_in_place {
             self.proof.review.notify_one();
@@ -219,6 +224,12 @@ impl Store {
     /// with it.
     pub(crate) fn end_path(&self) -> String {
         format!("whole/{}", self.cell)
+    }
+
+    /// Whether the store has that object, if this host has stored it.
+    pub(crate) async fn has_end(&self) -> Result<bool> {
+        let is_expected = self.proof.expected().has_end;
+        Ok(!is_expected || self.has(self.end_path()).await?)
     }
 
     /// Each founding of a cell leaves its number in the store, which may outlast all of the cell's disks.

@@ -168,3 +168,30 @@ async fn a_cell_leaves_no_founding_and_no_check_in_until_etcd_has_listed_it() {
     })
     .await;
 }
+
+/// Its hosts have recorded no move, though their mark counts two.
+#[tokio::test]
+async fn a_cell_that_is_set_up_again_on_its_archive_counts_on_from_its_mark() {
+    let site = Site::new().await;
+    let path = site.object("cells/0/mark");
+    site.run(async |cell| {
+        for _ in 0..2 {
+            fs::remove_file(&path).unwrap();
+            cell.accept_archive().await;
+        }
+    })
+    .await;
+    (0..3).for_each(|host| fs::remove_dir_all(site.data(host)).unwrap());
+    site.run(async |cell| {
+        let before = fs::read(&path).unwrap();
+        cell.host(0).archive().attach(ID, Attachment::Network, "lost".into()).await.unwrap();
+        fs::remove_dir_all(site.object("replays/0")).unwrap();
+        until("the mark is void", async || fs::read(&path).unwrap() != before).await;
+        for host in cell.hosts().iter().rev() {
+            assert!(!host.denies(ID).await, "the mark has been put back");
+        }
+        cell.accept_archive().await;
+        assert!(fs::read_to_string(&path).unwrap().ends_with(" move 3\n"));
+    })
+    .await;
+}

@@ -284,3 +284,50 @@ async fn a_store_that_is_being_copied_back_denies_nothing_until_it_is_whole() {
         .await;
     }
 }
+
+#[tokio::test]
+async fn a_copy_that_no_host_saw_begin_denies_nothing_until_it_is_whole() {
+    in_a_cell(async |cell| {
+        let (end, aside) = (cell.site.object("whole"), cell.site.data(0).join("aside"));
+        fs::rename(&end, &aside).unwrap();
+        for host in cell.hosts() {
+            assert!(!host.denies(ID).await, "the match gets a 404");
+        }
+        let says_so = |it: String| it.contains("cannot find whole/");
+        for host in cell.hosts() {
+            until("it says why", async || host.archive().problem().is_some_and(says_so)).await;
+        }
+        fs::rename(&aside, &end).unwrap();
+        until("the cell is well", async || cell.is_well()).await;
+        assert!(cell.host(0).denies(ID).await);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_store_of_an_older_release_does_not_pass_for_part_of_a_copy() {
+    let site = Site::new().await;
+    // Like that release, the hosts then neither store the object nor record that they have.
+    let obstacle = site.plant("whole", "in the way");
+    site.run(async |cell| {
+        cell.host(0).add(9).await.unwrap();
+        assert!(cell.host(0).denies(other(1).0.id).await);
+    })
+    .await;
+    fs::remove_file(obstacle).unwrap();
+    site.run(async |cell| assert!(cell.host(0).denies(other(1).0.id).await)).await;
+}
+
+/// Hosts of an older release do not miss `whole/`, and learn of the restore only from the mark.
+#[tokio::test]
+async fn a_backup_from_before_an_upgrade_has_its_mark_voided() {
+    in_a_cell(async |cell| {
+        let path = cell.site.object("cells/0/mark");
+        let before = fs::read(&path).unwrap();
+        for younger in ["whole", "cells/0/hosts"] {
+            fs::remove_dir_all(cell.site.object(younger)).unwrap();
+        }
+        until("the mark is void", async || fs::read(&path).unwrap() != before).await;
+    })
+    .await;
+}

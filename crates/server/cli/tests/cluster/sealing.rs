@@ -155,6 +155,46 @@ fn a_sealed_match_gets_its_replay_once_its_last_segment_can_be_read_again() {
     assert!(check_prefix(&cell, &game).1 > 0);
 }
 
+#[test]
+fn a_sealed_match_whose_disk_lacks_a_segment_is_forked_from_the_turns_of_its_live_copy() {
+    let cell = Cell::start(3, &[COMPACT_OFTEN]);
+    let (game, hosts, store) = (cell.play(), cell.hosts(), cell.cluster.store());
+    let count = |folder: std::path::PathBuf| {
+        let files = disk::files(&folder).into_iter();
+        files.filter(|it| it.to_string_lossy().contains(&game.id.group().to_string())).count()
+    };
+    until("the log can no longer make the first segment, and the copy has it", || {
+        count(cell.data(hosts[0]).join("segments")) > 4 && count(store.objects().join("live")) > 4
+    });
+    // The disk gets ahead of the copy.
+    store.kill();
+    game.advance();
+    game.advance();
+    for &host in &hosts[1..] {
+        cell.cluster.kill(host);
+        disk::wipe(&cell.data(host)).unwrap();
+    }
+    cell.cluster.kill(hosts[0]);
+    std::fs::remove_file(first_segment(&cell, hosts[0], game.id).unwrap().0).unwrap();
+    store.restart().unwrap();
+    cell.restart(&hosts);
+    until("they have stopped", || {
+        has_problem(&cell, &format!("accept-damage {}", game.id.group()))
+    });
+    seal_all(&cell, hosts[0]);
+    // The segment is read again for this long, which would use up most of the next wait.
+    std::thread::sleep(std::time::Duration::from_secs(20));
+    until("the disk's turns are given up", || {
+        cell.api.inspect(game.id).is_ok_and(|it| it.turns_lost)
+    });
+    until("the copy's are rescued", || cell.api.replay(game.id).is_ok());
+
+    let rescued = Replay::read(&ask(|| cell.api.replay(game.id)), BODY_BYTES_MAX).unwrap();
+    let fork = ask(|| cell.api.fork_unnamed(game.id, "fork")).status;
+    assert_eq!(fork.parent.unwrap().turns, rescued.turn_count());
+    assert!((1..game.status().room.turns).contains(&rescued.turn_count()));
+}
+
 /// One host is dead, and the operator names the other by mistake while that reboots.
 #[test]
 fn a_mistaken_accept_loss_changes_no_turn_and_cuts_nothing_off() {

@@ -141,7 +141,10 @@ impl Matches {
     async fn turns_of(&self, parent: &MatchStatus, wanted: Option<TurnNumber>) -> Result<Recorded> {
         let (id, cell) = (parent.id, self.cell_to_read(parent.id));
         let file = match parent.room.phase {
-            _ if parent.turns_lost => return Err(Refusal::TurnsLost.into()),
+            // The archive may have the first turns of a cut-off, as from its group's live copy.
+            _ if parent.turns_lost && parent.cut_off.is_none() => {
+                return Err(Refusal::TurnsLost.into());
+            }
             Phase::Loading => return Err(Error::conflict("the match is still loading")),
             Phase::Ended | Phase::CutOff => Some(self.download_for(parent).await?),
             _ => {
