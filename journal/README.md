@@ -43,6 +43,7 @@ before the first release.
 | [kubernetes](kubernetes.md) | A hook, and not readiness, holds back a restart that would stop matches. |
 | [etcd-login](etcd-login.md) | Nodes speak gRPC to etcd, with no generated client. |
 | [dead-machines](dead-machines.md) | A cell removes a silent host, gives new ones their ids, and gives data up only for a machine that is destroyed. |
+| [who-says-a-group-has-stopped](who-says-a-group-has-stopped.md) | Only a complete survey may lead to a force-close. |
 | [last-copies](last-copies.md) | What proves that a silent host has the last copy of nothing. |
 | [decommission](decommission.md) | The cell itself removes a host that is to leave, and its id can be used again. |
 | [admission](admission.md) | A cell takes only what it could carry with one machine gone. |
