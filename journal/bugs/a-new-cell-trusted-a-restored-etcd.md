@@ -12,7 +12,7 @@ A new cell was content with any confirmed record in etcd. That shows that etcd w
 
 ## Fix
 
-A new cell stays provisional until it has a record of every cell that the confirmed cells name. The first version had that host read etcd, so a new cell could not be confirmed while etcd was down, and three tests failed. It then writes its record as confirmed, so that its later starts ask nobody. 
+A new cell stays provisional until it has a record of every cell that the confirmed cells name. The first version had that host read etcd, so a new cell could not be confirmed while etcd was down, and three tests failed. It then writes its record as confirmed, so that its later starts ask nobody. That keeps the record's version: raising it made a `close-cell` at the same moment fail. 
 
 An independent test of that found two faults. The first answer was believed, though it could come from a cell that had been down, so now every confirmed cell is asked. And gateways did not ask, so one that was upgraded first refused keyed creates in a cell that 0.4 had left provisional.
 If no cell that answers knows of the missing one, this does not help.

@@ -180,9 +180,14 @@ impl Published {
         let own = view.own_record().filter(|own| {
             view.record(own.identity.cell).is_none_or(|it| {
                 own.regions != it.regions
-                    || it.is_provisional && !own.is_provisional
                     || own.contacts.iter().any(|url| !it.contacts.contains(url))
             })
+        });
+        // A confirmation outranks the same version without one. A new version would void an order that is under way.
+        let own = own.or_else(|| {
+            let known = view.record(view.me().info.cell)?;
+            let is_news = known.is_provisional && !known.retired && view.knows_a_confirmed_cell();
+            is_news.then(|| CellRecord { is_provisional: false, ..known.clone() })
         });
         let is_due = |&known: &&CellRecord| match self.record(known.identity.cell) {
             None => true,
@@ -243,6 +248,27 @@ mod tests {
         }
         read(&membership, &record(7, 2, 6), 1);
         assert_eq!(membership.view().record(CellId(7)), Some(&known));
+    }
+
+    #[test]
+    fn a_cell_that_has_been_confirmed_says_so_once_and_in_the_same_version() {
+        let membership = Membership::new(NodeInfo::default());
+        let identity = membership.view().identity_of(CellId(0), None);
+        let own =
+            CellRecord { identity, version: 3, is_provisional: true, ..CellRecord::default() };
+        let mut published = read(&membership, &own, 1);
+        let older = record(7, 1, 1);
+        let value = published.secrets.sign(&cell_key(CellId(7)), &older).ok();
+        published
+            .take_cells(&membership, vec![Change { name: "7".into(), value, revision: 2 }])
+            .unwrap();
+        assert_eq!(published.missing_records(&membership.view()), []);
+
+        membership.update(|view| view.compare_cells(&[CellId(7)]));
+        let confirmed = CellRecord { is_provisional: false, ..own };
+        assert_eq!(published.missing_records(&membership.view()), std::slice::from_ref(&confirmed));
+        let due = read(&membership, &confirmed, 1).missing_records(&membership.view());
+        assert_eq!(due, [older]);
     }
 
     /// A new cell that knew only some of them could take itself for the home of another's keys.

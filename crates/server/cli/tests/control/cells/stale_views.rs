@@ -352,7 +352,11 @@ fn a_new_cell_does_not_go_by_an_older_one_that_has_missed_a_cell() {
     lab.await_members(11, 3);
     start_cell(&mut lab, 4, ports[0], "--region us");
     await_saved_contact(&lab, 41, 41);
-    lab.await_members(41, 3);
+    // Its health may rightly name the missing cell.
+    until("it takes a match with no key", || {
+        let body = json!({ "cell": 4 }).to_string();
+        lab.api(41).try_send("POST /v1/matches", None, body.into()).filter(|it| it.status == 201)
+    });
     let create = lab.api(41).try_send("POST /v1/matches", Some("k"), in_the_us.to_string().into());
     assert!(create.is_none_or(|it| it.status == 503), "cell 3 may have that key");
 }
