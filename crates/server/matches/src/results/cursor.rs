@@ -77,7 +77,7 @@ impl Place {
         Ok(Cursor { bookmark: Some(bookmark), changes: Positions::new() }.text())
     }
 
-    fn short_text(&self) -> Option<String> {
+    pub fn short_text(&self) -> Option<String> {
         let mut changes = self.positions.clone();
         changes.retain(|stream, next| *next != self.saved.get(stream).copied().unwrap_or(0));
         Some(Cursor { bookmark: self.bookmark, changes }.text())

@@ -90,7 +90,7 @@ impl Rpc for ReadResults {
                 has_listed = true;
             }
             let backlog = archive.backlog(&cells, &place.positions).await.map_err(failed)?;
-            let streams = BTreeSet::from_iter(backlog.keys().map(|&(stream, _)| stream));
+            let mut streams = BTreeSet::from_iter(backlog.keys().map(|&(stream, _)| stream));
             if has_listed {
                 place.positions.retain(|stream, _| streams.contains(stream));
             }
@@ -121,6 +121,12 @@ impl Rpc for ReadResults {
                 }
                 held_up.map_err(failed)?;
                 archive.ensure_has_not_moved(node).await.map_err(failed)?;
+            }
+            // A long cursor drops the streams that are gone, and the hints may only lack some.
+            if !has_listed && place.short_text().is_none() {
+                archive.look_at_feed().await.map_err(failed)?;
+                let backlog = archive.backlog(&cells, &place.positions).await.map_err(failed)?;
+                streams.extend(backlog.keys().map(|&(stream, _)| stream));
             }
             let cursor = place.into_text(node, &self.key, &streams).await?;
             let page = serde_json::to_vec(&FeedPage { events, cursor });
