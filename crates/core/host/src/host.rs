@@ -260,6 +260,7 @@ impl Host {
             group: group.consensus.group,
             leads: group.consensus.is_leader(),
             log: group.consensus.log(),
+            applied: group.applied().index,
             hold_from: group.consensus.hold_from(),
         })
     }

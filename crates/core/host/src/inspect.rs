@@ -28,6 +28,8 @@ pub struct ActiveReplica<'a> {
     pub group: GroupId,
     pub leads: bool,
     pub log: &'a Log,
+    /// The index of the last entry that it has applied.
+    pub applied: u64,
     /// The term from which the log must have a `Hold`, or 0.
     pub hold_from: u64,
 }

@@ -62,6 +62,10 @@ impl Outbox {
         frame::put_with(frames, |out| self.format.put_tagged(out, &(self.sender, message)));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.peers.is_empty() && self.edges.is_empty() && self.others.is_empty()
+    }
+
     /// Whether something is waiting to be sent to that host on the live channel.
     pub fn has_live_frames(&self, to: NodeId) -> bool {
         self.peers.contains_key(&(PeerChannel::Live, to))

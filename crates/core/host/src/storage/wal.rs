@@ -554,7 +554,12 @@ impl Wal {
 
     /// The batch that holds the last record written.
     pub fn newest_batch(&self) -> BatchNumber {
-        self.issued + u64::from(!self.open.is_empty())
+        self.issued + u64::from(self.has_open_batch())
+    }
+
+    /// Whether any record has yet to be given to the driver.
+    pub fn has_open_batch(&self) -> bool {
+        !self.open.is_empty()
     }
 
     pub fn is_logged(&self, batch: BatchNumber) -> bool {
