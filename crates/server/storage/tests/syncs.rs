@@ -99,3 +99,17 @@ fn segments_and_small_files_are_synced_before_they_are_reported_saved() {
         assert_eq!(read_after_a_power_cut(&parent, |dir| dir.load("note").unwrap()).unwrap(), note);
     }
 }
+
+#[test]
+fn a_long_frame_reaches_the_disk_in_pieces_and_is_saved_only_if_they_all_do() {
+    let batch = vec![7; 14 << 20];
+    for fails_after in 0..5 {
+        let parent = tempfile::tempdir().unwrap();
+        let mut wal = read_log(&open(&parent)).0;
+        append(&mut wal).unwrap();
+        PLATTER.with_borrow_mut(|platter| platter.fails_after = Some(fails_after));
+        assert_eq!(wal.append(&[&batch]).is_ok(), fails_after == 4, "it takes four syncs");
+        let found = read_after_a_power_cut(&parent, |dir| read_log(dir).1);
+        assert_eq!(found, Vec::from_iter(1..wal.next_batch()));
+    }
+}

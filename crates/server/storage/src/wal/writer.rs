@@ -23,6 +23,10 @@ const SPARES_MAX: usize = 16;
 /// file.
 const PADDING_MAX: u64 = 256 << 10;
 
+/// A longer frame is written in pieces of this size, each of which reaches the device before the next is begun. A start
+/// writes every log again, and one sync of all that would stall each other user of the disk (journal/takeover.md).
+const PIECE_BYTES: usize = 4 << 20;
+
 /// The write-ahead log, open for writing.
 pub struct Wal {
     dir: PathBuf,
@@ -102,8 +106,14 @@ impl Wal {
             tail.size = end + padding - padding % frame::PAGE as u64 + frame::PAGE as u64;
             self.buffer.resize((tail.size - tail.len) as usize, 0);
         }
-        tail.file.write_at(&self.buffer, tail.len)?;
-        tail.file.sync()?;
+        for (piece, offset) in
+            self.buffer.chunks(PIECE_BYTES).zip((tail.len..).step_by(PIECE_BYTES))
+        {
+            tail.file.write_at(piece, offset)?;
+            tail.file.sync()?;
+        }
+        self.buffer.clear();
+        self.buffer.shrink_to(2 * PIECE_BYTES);
         let is_new_file = std::mem::replace(&mut tail.len, end) == 0;
         self.summary = summary.map(|bytes| Summary { first: self.next, bytes: bytes.to_vec() });
         self.next += batches.len() as u64;
