@@ -20,6 +20,10 @@ struct Node {
 }
 
 fn host_in(cell: u16, id: u32, keys: Option<&Keys>) -> Node {
+    host_dialing(Purpose::PeerLive, cell, id, keys)
+}
+
+fn host_dialing(purpose: Purpose, cell: u16, id: u32, keys: Option<&Keys>) -> Node {
     let listener = listen(([127, 0, 0, 1], 0).into(), false).unwrap();
     let peer_address = Some(format!("localhost:{}", listener.local_addr().unwrap().port()));
     let (id, cell, machine) = (NodeId(id), CellId(cell), format!("machine-{id}"));
@@ -30,7 +34,7 @@ fn host_in(cell: u16, id: u32, keys: Option<&Keys>) -> Node {
         membership: membership.clone(),
         keys: keys.cloned(),
         faults: faults.clone(),
-        dial: vec![Purpose::PeerLive],
+        dial: vec![purpose],
         listener: Some(listener),
         first_token: 7,
     };
@@ -130,6 +134,32 @@ fn frames_of_any_size_arrive_in_order_with_and_without_tls() {
         assert!(run(&mut nodes, 30.0, |nodes| nodes[1].received.len() == bodies.len()));
         assert!(nodes[1].received == bodies);
     }
+}
+
+#[test]
+fn a_bulk_frame_leaves_in_slices_and_its_sender_does_not_sleep_between_them() {
+    let (_dir, keys) = new_keys();
+    let host = |id| host_dialing(Purpose::PeerBulk, 0, id, Some(&keys));
+    let bulk = |node: &Node| node.peer_connections.connection_to(NodeId(2), Purpose::PeerBulk);
+    let mut nodes = pair(host(1), host(2));
+    assert!(run(&mut nodes, 30.0, |nodes| bulk(&nodes[0]).is_some()));
+    let (id, body) = (bulk(&nodes[0]).unwrap(), vec![7; 4 << 20]);
+    frame::put_bytes(nodes[0].peer_connections.out(id).unwrap(), &body);
+    let (mut went_on_at_once, end) = (0, clock::now() + Duration::from_secs(60));
+    while nodes[1].received.is_empty() {
+        let (sender, now) = (&mut nodes[0].peer_connections, clock::now());
+        assert!(now < end, "the frame has not arrived");
+        let before = sender.backlog(id);
+        sender.flush(now);
+        let (written, left) = (before - sender.backlog(id), sender.backlog(id));
+        assert!(written <= 128 << 10, "one pass wrote {written} bytes");
+        if written == 128 << 10 && left > 0 {
+            assert!(sender.deadline() <= now);
+            went_on_at_once += 1;
+        }
+        nodes.iter_mut().for_each(Node::step);
+    }
+    assert!(went_on_at_once > 0 && nodes[1].received == [body]);
 }
 
 #[test]

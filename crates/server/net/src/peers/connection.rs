@@ -31,6 +31,10 @@ const HELLO_MAX: usize = 8 << 10;
 /// The most that one connection reads before the other connections and the timers are served.
 pub(super) const READ_BUDGET: usize = 1 << 20;
 
+/// The most that one pass writes to a bulk connection. Encrypting and sending a whole log takes milliseconds, on the
+/// thread that closes turns.
+const BULK_WRITE_BUDGET: usize = 128 << 10;
+
 /// The capacity to which a buffer shrinks once a burst has left it.
 const BUFFER_KEPT: usize = 1 << 20;
 
@@ -107,6 +111,8 @@ pub(super) struct Connection {
     pub failure: Option<io::Error>,
     pub outbox: Vec<u8>,
     sent: usize,
+    /// Whether the last write stopped for its budget, so that no event will say when to go on.
+    pub may_write_more: bool,
     pub inbox: Inbox,
 }
 
@@ -134,6 +140,7 @@ impl Connection {
             failure: None,
             outbox: Vec::new(),
             sent: 0,
+            may_write_more: false,
             inbox: Inbox::default(),
         }
     }
@@ -230,7 +237,11 @@ impl Connection {
         if !self.has_unsent() {
             return Ok(());
         }
-        self.sent += self.stream.send(&self.outbox[self.sent..])?;
+        let is_bulk = self.remote.is_some_and(|it| it.purpose == Purpose::PeerBulk);
+        let offered = self.backlog().min(if is_bulk { BULK_WRITE_BUDGET } else { usize::MAX });
+        let taken = self.stream.send(&self.outbox[self.sent..][..offered])?;
+        self.sent += taken;
+        self.may_write_more = taken == offered && self.backlog() > 0;
         self.last_sent = now;
         if self.backlog() > BACKLOG_MAX + self.frame_max() {
             return Err(io::Error::other("the other end is too far behind"));

@@ -316,7 +316,8 @@ impl PeerConnections {
             }),
             None => writers.iter_mut().for_each(write),
         }
-        if writers.iter().any(|it| matches!(it, Either::Right(it) if it.failure.is_some())) {
+        let is_unfinished = |it: &Connection| it.failure.is_some() || it.may_write_more;
+        if writers.iter().any(|it| matches!(it, Either::Right(it) if is_unfinished(it))) {
             self.deadline = now;
         }
     }
