@@ -8,8 +8,9 @@ use crate::cell::incarnation::Incarnation;
 use crate::cell::reach::Reach;
 use crate::cell::register::Register;
 use crate::feeds::Feeds;
+use crate::group::indexed_block::IndexedBlock;
 use crate::ids::{SegmentId, SegmentNumber};
-use crate::interface::{Block, Config, Job, Stats};
+use crate::interface::{Config, Job, Stats};
 use crate::outbox::Outbox;
 use crate::pending::Pending;
 use crate::raft::catch_up::CatchUpBudget;
@@ -73,7 +74,7 @@ pub struct Context {
     /// The matches about which the archive has been asked, and has yet to answer.
     pub questions: BTreeSet<MatchId>,
     pub uploader: Uploader,
-    pub blocks: Cache<(MatchId, SegmentNumber), Block>,
+    pub blocks: Cache<(MatchId, SegmentNumber), IndexedBlock>,
     pub snapshots: Cache<(MatchId, PackedDigest), Bytes>,
     pub cohorts: Cohorts,
     pub stats: Stats,

@@ -6,6 +6,7 @@
 //! host has [`halted`](crate::Host::halted).
 
 use crate::api::call::{Call, CallId, Recording, Refusal, Reply};
+use crate::group::indexed_block::IndexedBlock;
 use crate::ids::{BatchNumber, EdgeId, SegmentId, SegmentNumber};
 use crate::storage::late_reports_job::{LateReportsError, LateReportsJob};
 use crate::storage::notes::Marker;
@@ -348,7 +349,7 @@ pub enum Done {
     /// The blocks that were read, or the number of a segment that is damaged or missing.
     Read {
         token: u64,
-        blocks: Result<Vec<Block>, SegmentNumber>,
+        blocks: Result<Vec<IndexedBlock>, SegmentNumber>,
     },
     ReportsScanned {
         token: u64,

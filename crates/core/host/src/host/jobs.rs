@@ -1,9 +1,10 @@
 //! Handling the results of the jobs that ran on other threads.
 
+use crate::group::indexed_block::IndexedBlock;
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::ids::{SegmentId, SegmentNumber};
-use crate::interface::{Block, Done, SnapshotTask};
+use crate::interface::{Done, SnapshotTask};
 use crate::leader::pages::block_read;
 use crate::pending::Purpose;
 use ironfield_core_room::{CheckedSnapshot, Sequencer};
@@ -114,7 +115,7 @@ impl Host {
         }
     }
 
-    fn on_read(&mut self, token: u64, blocks: Result<Vec<Block>, SegmentNumber>) {
+    fn on_read(&mut self, token: u64, blocks: Result<Vec<IndexedBlock>, SegmentNumber>) {
         let Some(purpose) = self.cx.pending.finish(token) else { return };
         if let Err(number) = blocks {
             self.on_segment_damaged(SegmentId { group: purpose.room().group(), number });

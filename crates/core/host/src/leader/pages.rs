@@ -6,8 +6,8 @@
 use crate::context::Context;
 use crate::feeds::{Feed, PAGE_BYTES, Page};
 use crate::group::history::{self, Turns};
+use crate::group::indexed_block::IndexedBlock;
 use crate::ids::{SegmentId, SegmentNumber};
-use crate::interface::Block;
 use crate::storage::refusals::Request;
 use ironfield_protocol::limits::UPSTREAM_FRAME_MAX;
 use ironfield_protocol::upstream::{ToEdge, Urgency};
@@ -47,7 +47,7 @@ impl Page {
                 break;
             };
             let rest = match cx.blocks.get((self.room, number)) {
-                Some(block) => turns_from(block, self.next),
+                Some(block) => block.turns_from(self.next),
                 None if cx.now < self.due && cx.pending.may_wait(&self, number) => {
                     return cx.pending.wait_for_block(self, number, &mut cx.out);
                 }
@@ -81,13 +81,13 @@ fn page_bytes(match_bytes: u64, cx: &Context) -> usize {
 pub fn block_read(
     room: MatchId,
     number: SegmentNumber,
-    block: Option<Block>,
+    block: Option<IndexedBlock>,
     turns: Option<Turns>,
     cx: &mut Context,
 ) {
     let turns = turns.filter(|_| block.is_some());
     if let Some(block) = block {
-        let bytes = block.turns.len() + block.reports.len() + size_of::<Block>();
+        let bytes = block.bytes_in_memory();
         cx.blocks.insert((room, number), block, bytes);
     }
     let segment = SegmentId { group: room.group(), number };
@@ -103,8 +103,4 @@ pub fn block_read(
             None => page.send(cx),
         }
     }
-}
-
-fn turns_from(block: &Block, from: TurnNumber) -> &[u8] {
-    from.checked_sub(block.first).map_or(&[], |count| history::skip(&block.turns, count))
 }

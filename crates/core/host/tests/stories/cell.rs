@@ -802,7 +802,8 @@ impl Cell {
                         .and_then(|all| all.iter().find(|it| it.room == room).cloned())
                         .ok_or(number)
                 };
-                Done::Read { token, blocks: numbers.into_iter().map(read).collect() }
+                let blocks: Result<_, _> = numbers.into_iter().map(read).collect();
+                Done::Read { token, blocks: blocks.map(IndexedBlock::of_each) }
             }
             Job::ScanReports { token, job } => {
                 let room = job.room;

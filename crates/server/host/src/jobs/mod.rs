@@ -24,7 +24,8 @@ use bytes::Bytes;
 use crossbeam_channel::Sender;
 use fair_queue::FairQueue;
 use ironfield_core_host::{
-    CopyStep, Done, InArchive, Job, Recording, Refusal, SegmentId, SegmentNumber, SnapshotTask,
+    CopyStep, Done, InArchive, IndexedBlock, Job, Recording, Refusal, SegmentId, SegmentNumber,
+    SnapshotTask,
 };
 use ironfield_protocol::upstream::Urgency;
 use ironfield_protocol::{GroupId, MatchId};
@@ -154,7 +155,7 @@ impl Jobs {
                 };
                 answer(queue, move |reader| Done::Read {
                     token,
-                    blocks: reader.blocks(room, &segments),
+                    blocks: reader.blocks(room, &segments).map(IndexedBlock::of_each),
                 });
             }
             Job::ScanReports { token, job } => {
