@@ -81,7 +81,7 @@ impl Host {
     pub fn prefetch_for_frames(&self, edge: EdgeId, bodies: &[&[u8]; GROUP]) {
         let format = self.cx.out.edge_format(edge);
         let feeds = bodies.map(|body| match format.decode(body) {
-            Ok(ToHost::Act { feed, .. }) => Some(feed),
+            Ok(ToHost::Act { feed, .. } | ToHost::Forward { feed, .. }) => Some(feed),
             _ => None,
         });
         let rooms = feeds.map(|feed| self.cx.feeds.find(edge, feed?));
@@ -195,13 +195,12 @@ impl Host {
         let Some((group, slot)) = self.cx.feeds.find(edge, feed) else {
             return self.on_refused_feed(Feed { edge, id: feed }, &message);
         };
-        if let ToHost::Act { seat, action, .. } = &message
-            && let Some(leader) = self.replicas.leader(group)
-            && leader.inbox.keep(Feed { edge, id: feed }, slot, *seat, action)
+        if let Some(leader) = self.replicas.leader(group)
+            && leader.inbox.keep(Feed { edge, id: feed }, slot, &message)
         {
             return;
         }
-        if let ToHost::Sample { .. } = message
+        if let ToHost::Sample { .. } | ToHost::Stall { .. } | ToHost::Lag { .. } = message
             && let Some(mut leading) = self.replicas.leading_aside(group, &mut self.cx)
         {
             return leading.on_feed(edge, feed, slot, message);

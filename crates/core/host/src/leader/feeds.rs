@@ -6,12 +6,27 @@ use crate::ids::EdgeId;
 use crate::leader::absences::Loss;
 use crate::leader::state::{Leading, Led};
 use crate::leader::subscribers::Holder;
+use ironfield_core_room::Sequencer;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, FeedId, ToEdge, ToHost, Urgency};
-use ironfield_protocol::{MatchId, Seat, TurnNumber};
+use ironfield_protocol::{MatchId, PassGeneration, Seat, TurnNumber};
 use std::time::Duration;
 
 const SNAPSHOT_PART_BYTES: usize = 64 << 10;
+
+/// Takes the copy of an action that came through a standby, whose pass is of this generation.
+pub(super) fn act_by_standby(
+    sequencer: &mut Sequencer,
+    seat: Seat,
+    generation: PassGeneration,
+    action: Action,
+) {
+    if sequencer.is_revoked(seat, generation) {
+        cov_mark::hit!(leader_ignores_an_input_of_a_revoked_standby);
+    } else {
+        sequencer.act_by_standby(seat, action);
+    }
+}
 
 impl Leading<'_> {
     /// Opens a feed, and sends it the turns from `from` on if they are few and still in memory.
@@ -132,13 +147,12 @@ impl Leading<'_> {
                     self.tell_once_confirmed(feed, slot, refusal);
                 }
             }
-            ToHost::Forward { seat, generation, .. } if sequencer.is_revoked(seat, generation) => {
-                cov_mark::hit!(leader_ignores_an_input_of_a_revoked_standby);
-            }
             ToHost::Attach { seat, generation, .. } if sequencer.is_revoked(seat, generation) => {
                 cov_mark::hit!(leader_ignores_a_revoked_pass);
             }
-            ToHost::Forward { seat, action, .. } => return sequencer.act_by_standby(seat, action),
+            ToHost::Forward { seat, generation, action, .. } => {
+                return act_by_standby(sequencer, seat, generation, action);
+            }
             ToHost::Attach { seat, conn, login: Some(login), .. }
                 if sequencer.is_superseded(seat, login) =>
             {

@@ -8,7 +8,8 @@ use crate::feeds::Feed;
 use crate::group::command::Slot;
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::client::Action;
-use ironfield_protocol::{InputSeq, Seat, StateHash, TurnNumber};
+use ironfield_protocol::upstream::ToHost;
+use ironfield_protocol::{InputSeq, PassGeneration, Seat, StateHash, TurnNumber};
 use std::ops::Range;
 
 /// An inbox of this size is emptied at once.
@@ -25,6 +26,8 @@ pub(super) struct Waiting {
     pub feed: Feed,
     pub slot: Slot,
     pub seat: Seat,
+    /// The generation of the player's pass, if this is a copy that came through its standby.
+    pub by_standby: Option<PassGeneration>,
     kind: Kind,
 }
 
@@ -34,8 +37,15 @@ enum Kind {
 }
 
 impl Inbox {
-    /// Keeps the action, unless it is of another kind or there is no room. Returns whether it did.
-    pub fn keep(&mut self, feed: Feed, slot: Slot, seat: Seat, action: &Action) -> bool {
+    /// Keeps the message's action, unless it is of another kind or there is no room. Returns whether it did.
+    pub fn keep(&mut self, feed: Feed, slot: Slot, message: &ToHost) -> bool {
+        let (seat, action, by_standby) = match *message {
+            ToHost::Act { seat, ref action, .. } => (seat, action, None),
+            ToHost::Forward { seat, ref action, generation, .. } => {
+                (seat, action, Some(generation))
+            }
+            _ => return false,
+        };
         let start = self.payloads.len() as u32;
         let kind = match *action {
             _ if self.payloads.len() + size_of_val(&self.actions[..]) >= BYTES_MAX => return false,
@@ -46,7 +56,7 @@ impl Inbox {
             Action::Report { turn, hash } => Kind::Report(turn, hash),
             _ => return false,
         };
-        self.actions.push(Waiting { feed, slot, seat, kind });
+        self.actions.push(Waiting { feed, slot, seat, by_standby, kind });
         true
     }
 
