@@ -6,7 +6,7 @@
 pub use crate::cell::ages::{Age, Ages, Past};
 pub use crate::cell::decisions::Verdict;
 pub use crate::cell::incarnation::Incarnation;
-pub use crate::raft::log::{Entry, Log};
+pub use crate::raft::log::{Body, Entry, Log};
 pub use crate::raft::members::{Change, Members};
 pub use crate::raft::position::Position;
 pub use crate::recovery::answer::{Answer, Holding, Tombstone};

@@ -102,7 +102,7 @@ fn segments_and_small_files_are_synced_before_they_are_reported_saved() {
 
 #[test]
 fn a_long_frame_reaches_the_disk_in_pieces_and_is_saved_only_if_they_all_do() {
-    let batch = vec![7; 14 << 20];
+    let batch = vec![0xff; 14 << 20];
     for fails_after in 0..5 {
         let parent = tempfile::tempdir().unwrap();
         let mut wal = read_log(&open(&parent)).0;

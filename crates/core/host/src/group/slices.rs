@@ -12,7 +12,7 @@ use crate::raft::log::{Body, Entry};
 use crate::wire;
 use std::time::Duration;
 
-/// Fewer bytes are applied at once, since another tick would cost about as much as they do.
+/// Any tick may apply fewer bytes, since another tick would cost about as much as they do.
 const WORTH_A_TICK_BYTES: usize = 4 << 10;
 
 /// A tick lets no further follower apply its entries once it has chosen this many bytes.
@@ -32,7 +32,7 @@ pub(super) fn put_off_what_can_wait(groups: &mut [&mut Group], cx: &Context) {
     let mut queue = Vec::new();
     for group in groups {
         let since = group.put_off_since.take().unwrap_or(cx.now);
-        if let Some(bytes) = bytes_that_can_wait(group).filter(|&it| it >= WORTH_A_TICK_BYTES) {
+        if let Some(bytes) = bytes_that_can_wait(group) {
             queue.push((since, bytes, group));
         }
     }
@@ -40,7 +40,8 @@ pub(super) fn put_off_what_can_wait(groups: &mut [&mut Group], cx: &Context) {
     let mut chosen = 0;
     for (since, bytes, group) in queue {
         let waited = cx.now - since;
-        if chosen < SLICE_BYTES && (is_lull || waited >= AWAITS_A_LULL_FOR)
+        if chosen + bytes < WORTH_A_TICK_BYTES
+            || chosen < SLICE_BYTES && (is_lull || waited >= AWAITS_A_LULL_FOR)
             || waited >= PUT_OFF_FOR_MAX
         {
             chosen += bytes;

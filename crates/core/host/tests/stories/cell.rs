@@ -330,6 +330,10 @@ impl Cell {
         Some(self.hosts.get(&host)?.active_replicas().find(|it| it.group == id.group())?.log)
     }
 
+    pub fn replicas(&self, host: NodeId) -> impl Iterator<Item = inspect::ActiveReplica<'_>> {
+        self.hosts[&host].active_replicas()
+    }
+
     pub fn members(&self, host: NodeId, id: MatchId) -> Option<inspect::Members> {
         Some(self.log(host, id)?.possible_members())
     }

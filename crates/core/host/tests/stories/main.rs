@@ -39,6 +39,7 @@ mod revival;
 mod sealed_orders;
 mod sealing;
 mod sizes;
+mod slices;
 mod slow_apply;
 mod slow_copies;
 mod standing;
