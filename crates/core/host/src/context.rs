@@ -8,7 +8,7 @@ use crate::cell::incarnation::Incarnation;
 use crate::cell::reach::Reach;
 use crate::cell::register::Register;
 use crate::feeds::Feeds;
-use crate::group::indexed_block::IndexedBlock;
+use crate::group::block::IndexedBlock;
 use crate::ids::{SegmentId, SegmentNumber};
 use crate::interface::{Config, Job, Stats};
 use crate::outbox::Outbox;

@@ -6,7 +6,7 @@
 //! host has [`halted`](crate::Host::halted).
 
 use crate::api::call::{Call, CallId, Recording, Refusal, Reply};
-use crate::group::indexed_block::IndexedBlock;
+pub use crate::group::block::{Block, IndexedBlock};
 use crate::ids::{BatchNumber, EdgeId, SegmentId, SegmentNumber};
 use crate::storage::late_reports_job::{LateReportsError, LateReportsJob};
 use crate::storage::notes::Marker;
@@ -211,17 +211,6 @@ pub enum Effect {
     Job(Job),
     /// Answer this call from the HTTP API.
     Reply(CallId, Result<Reply, Refusal>),
-}
-
-/// One room's part of a segment.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Block {
-    pub room: MatchId,
-    pub first: TurnNumber,
-    pub count: u32,
-    /// `count` framed turns.
-    pub turns: Bytes,
-    pub reports: Bytes,
 }
 
 /// The bytes of a segment's file on one disk, and whether they failed their checksums.

@@ -53,7 +53,6 @@ pub use api::creation::{Creation, NewMatch, Recipient, Step};
 pub use api::keys::{CellState, KeyRequest, KnownCell, OtherKeys};
 pub use api::orders::{OrderAnswers, OrderCase, OrderFailure, listed};
 pub use api::removal::{Obstacle, RemovalCase};
-pub use group::indexed_block::IndexedBlock;
 pub use host::state::Host;
 pub use ids::*;
 pub use interface::*;

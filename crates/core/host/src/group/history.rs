@@ -1,9 +1,9 @@
 //! Where one room's turns are: the newest in its group's [tail](crate::group::tail), and the rest in segments.
 
+use crate::group::block::{Block, skip};
 use crate::group::command::Slot;
 use crate::group::tail::Tail;
 use crate::ids::SegmentNumber;
-use crate::interface::Block;
 use bytes::Bytes;
 use ironfield_core_room::{ReportIndex, ReportScan};
 use ironfield_protocol::format::{Format, OptionalSince, Since};
@@ -210,16 +210,6 @@ pub fn sort_out<'a>(
         pile.left -= 1;
     }
     piles.into_iter().map(|pile| pile.turns.into()).collect()
-}
-
-/// Skips the first `count` of these framed turns, and returns the rest.
-pub fn skip(mut turns: &[u8], count: u32) -> &[u8] {
-    for _ in 0..count {
-        if !matches!(frame::take(&mut turns, usize::MAX), Ok(Some(_))) {
-            return &[];
-        }
-    }
-    turns
 }
 
 /// The shortest run of whole frames from the start of `turns` that has at least `bytes` bytes, or

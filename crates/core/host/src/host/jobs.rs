@@ -1,6 +1,6 @@
 //! Handling the results of the jobs that ran on other threads.
 
-use crate::group::indexed_block::IndexedBlock;
+use crate::group::block::IndexedBlock;
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::ids::{SegmentId, SegmentNumber};

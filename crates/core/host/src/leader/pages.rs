@@ -5,8 +5,8 @@
 
 use crate::context::Context;
 use crate::feeds::{Feed, PAGE_BYTES, Page};
+use crate::group::block::IndexedBlock;
 use crate::group::history::{self, Turns};
-use crate::group::indexed_block::IndexedBlock;
 use crate::ids::{SegmentId, SegmentNumber};
 use crate::storage::refusals::Request;
 use ironfield_protocol::limits::UPSTREAM_FRAME_MAX;
