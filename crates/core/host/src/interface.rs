@@ -15,7 +15,7 @@ use ironfield_core_archive::{Piece, PieceName};
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::Urgency;
-use ironfield_protocol::{CellId, ClusterId, FoundingId, GroupId, MatchId, NodeId, TurnNumber};
+use ironfield_protocol::{CellId, ClusterId, FoundingId, GroupId, MatchId, NodeId};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
