@@ -7,6 +7,7 @@
 
 use crate::api::call::{Call, CallId, Recording, Refusal, Reply};
 pub use crate::group::block::{Block, IndexedBlock};
+pub use crate::group::tail::NewBlocks;
 use crate::ids::{BatchNumber, EdgeId, SegmentId, SegmentNumber};
 use crate::storage::late_reports_job::{LateReportsError, LateReportsJob};
 use crate::storage::notes::Marker;
@@ -227,7 +228,7 @@ pub struct SegmentFile {
 pub enum Job {
     /// Write this segment durably, replacing any file of that name and retrying for as long as it
     /// takes.
-    WriteSegment { id: SegmentId, blocks: Vec<Block> },
+    WriteSegment { id: SegmentId, blocks: NewBlocks },
     /// Read this room's block from each of these segments of its group.
     Read { token: u64, room: MatchId, segments: Vec<SegmentNumber>, urgency: Urgency },
     /// Run [`LateReportsJob::run`](LateReportsJob::run). A room has at most one such job

@@ -57,7 +57,7 @@ impl IndexedBlock {
 }
 
 /// Skips the first `count` of these framed turns, and returns the rest.
-pub fn skip(mut turns: &[u8], count: u32) -> &[u8] {
+fn skip(mut turns: &[u8], count: u32) -> &[u8] {
     for _ in 0..count {
         if !matches!(frame::take(&mut turns, usize::MAX), Ok(Some(_))) {
             return &[];

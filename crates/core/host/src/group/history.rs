@@ -1,6 +1,6 @@
 //! Where one room's turns are: the newest in its group's [tail](crate::group::tail), and the rest in segments.
 
-use crate::group::block::{Block, skip};
+use crate::group::block::Block;
 use crate::group::command::Slot;
 use crate::group::tail::Tail;
 use crate::ids::SegmentNumber;
@@ -9,12 +9,10 @@ use ironfield_core_room::{ReportIndex, ReportScan};
 use ironfield_protocol::format::{Format, OptionalSince, Since};
 use ironfield_protocol::{Link, MatchId, TurnNumber, frame};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// How many links a room keeps. At any rate, that is twice the turns that a leader may close unsaved.
 const LINKS_KEPT: usize = 64;
-
-/// The length of the longest turn takes this many bytes.
-const FRAMING_BYTES_MAX: usize = 3;
 
 /// All the saved turns of one room. A checkpoint is taken just after a compaction, so it stores
 /// only where the compacted turns are, and none of the turns in memory.
@@ -35,10 +33,19 @@ pub struct History {
     /// The blocks of the last few entries of `compacted`. They stay in memory so that resuming
     /// players never wait for the disk.
     #[serde(skip)]
-    recent: Vec<Block>,
+    recent: Vec<WarmBlock>,
     /// How many turns it has in the tail. The first has the number `open_first`.
     #[serde(skip)]
     open_count: u32,
+}
+
+/// A block that is still in memory. Its turns are the room's newest in a tail that has ended.
+#[derive(Clone, Debug)]
+struct WarmBlock {
+    first: TurnNumber,
+    count: u32,
+    tail: Arc<Tail>,
+    reports: Bytes,
 }
 
 /// A room's history, with what is needed to read its newest turns.
@@ -72,30 +79,33 @@ impl History {
         links.split_off(links.len().saturating_sub(LINKS_KEPT))
     }
 
-    /// Makes the framed `turns` since the last compaction, and `reports`, into the room's block of segment
-    /// `number`. Returns `None` if both are empty.
+    /// How many turns it has in the tail.
+    pub fn open_count(&self) -> u32 {
+        self.open_count
+    }
+
+    /// Makes its turns in the `tail`, which must have ended, and `reports` into the room's block of segment `number`.
+    /// Returns that block, but for its turns, or `None` if it would be empty.
     pub fn compact(
         &mut self,
         number: SegmentNumber,
         room: MatchId,
-        turns: Bytes,
+        (tail, slot): (&Arc<Tail>, Slot),
         reports: Bytes,
         format: Format,
     ) -> Option<Block> {
-        if turns.is_empty() && reports.is_empty() {
+        if self.open_count == 0 && reports.is_empty() {
             return None;
         }
-        let count = std::mem::take(&mut self.open_count);
-        let skipped = (count as usize).saturating_sub(LINKS_KEPT);
-        self.compacted_links = self.links_with(frame::each(&turns).flatten().skip(skipped));
+        self.compacted_links = Turns { history: self, tail, slot }.last_links();
+        let (first, count) = (self.open_first, std::mem::take(&mut self.open_count));
         if format >= Format(4) {
-            self.report_index.add(self.compacted.len() as u32, self.open_first, &reports);
+            self.report_index.add(self.compacted.len() as u32, first, &reports);
         }
-        let block = Block { room, first: self.open_first, count, turns, reports };
-        self.compacted.push((number, self.open_first));
+        self.compacted.push((number, first));
         self.open_first += count;
-        self.recent.push(block.clone());
-        Some(block)
+        self.recent.push(WarmBlock { first, count, tail: tail.clone(), reports: reports.clone() });
+        Some(Block { room, first, count, turns: Bytes::new(), reports })
     }
 
     /// Drops from memory the blocks of the segments up to `number`, which are on disk by now.
@@ -159,11 +169,12 @@ impl<'a> Turns<'a> {
     /// Every turn from `from` on, or from the oldest in memory if that is later.
     pub fn in_memory_from(self, from: TurnNumber) -> impl Iterator<Item = &'a [u8]> {
         let Turns { history, tail, slot } = self;
-        let warm = history.recent.iter().filter(move |block| from < block.first + block.count);
-        let warm = warm.map(move |block| skip(&block.turns, from.saturating_sub(block.first)));
-        let count = history.len().saturating_sub(from).min(history.open_count);
-        let newest = Vec::from_iter(tail.newest_of(slot).take(count as usize));
-        warm.flat_map(frame::each).flatten().chain(newest.into_iter().rev())
+        let warm = history.recent.iter().map(|block| (&*block.tail, block.first, block.count));
+        let open = (tail, history.open_first, history.open_count);
+        warm.chain([open]).flat_map(move |(tail, first, count)| {
+            let wanted = (first + count).saturating_sub(from).min(count);
+            Vec::from_iter(tail.newest_of(slot).take(wanted as usize)).into_iter().rev()
+        })
     }
 
     /// Every turn from `from` on, if they are all in memory and add up to at most `bytes_max`.
@@ -182,36 +193,6 @@ impl<'a> Turns<'a> {
     }
 }
 
-/// Sorts a tail into the framed turns of each of these histories, which are in the order of their slots.
-pub fn sort_out<'a>(
-    tail: &Tail,
-    histories: impl Iterator<Item = Option<&'a History>>,
-) -> Vec<Bytes> {
-    #[derive(Default)]
-    struct Pile {
-        wanted: u32,
-        /// How many turns of its slot are still to come. Any beyond `wanted` are a released room's.
-        left: u32,
-        bytes: usize,
-        turns: Vec<u8>,
-    }
-    let wanted = histories.map(|history| history.map_or(0, |it| it.open_count));
-    let mut piles = Vec::from_iter(wanted.map(|wanted| Pile { wanted, ..Pile::default() }));
-    for (slot, turn) in tail.all() {
-        let pile = &mut piles[slot.0 as usize];
-        (pile.left, pile.bytes) = (pile.left + 1, pile.bytes + turn.len() + FRAMING_BYTES_MAX);
-    }
-    piles.iter_mut().for_each(|pile| pile.turns.reserve_exact(pile.bytes));
-    for (slot, turn) in tail.all() {
-        let pile = &mut piles[slot.0 as usize];
-        if pile.left <= pile.wanted {
-            frame::put_bytes(&mut pile.turns, turn);
-        }
-        pile.left -= 1;
-    }
-    piles.into_iter().map(|pile| pile.turns.into()).collect()
-}
-
 /// The shortest run of whole frames from the start of `turns` that has at least `bytes` bytes, or
 /// all of them.
 pub fn page(turns: &[u8], bytes: usize) -> &[u8] {
@@ -225,6 +206,7 @@ pub fn page(turns: &[u8], bytes: usize) -> &[u8] {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::group::tail::NewBlocks;
 
     fn number(count: u64) -> SegmentNumber {
         SegmentNumber { term: 2, count }
@@ -247,18 +229,17 @@ mod tests {
             }
         }
 
-        fn compact(&mut self, count: u64, reports: &'static str) {
-            let tail = std::mem::take(&mut self.tail);
-            let sorted = sort_out(&tail, self.histories.iter().map(Some));
-            for (history, turns) in self.histories.iter_mut().zip(sorted) {
-                history.compact(
-                    number(count),
-                    MatchId::default(),
-                    turns,
-                    reports.into(),
-                    Format::NEWEST,
-                );
-            }
+        /// Returns the framed turns of each block that is to be written.
+        fn compact(&mut self, count: u64, reports: &'static str) -> Vec<Bytes> {
+            let tail = Arc::new(std::mem::take(&mut self.tail));
+            let blocks = (0..).map(Slot).zip(&mut self.histories).filter_map(|(slot, history)| {
+                let (room, reports) = (MatchId::default(), reports.into());
+                let block =
+                    history.compact(number(count), room, (&tail, slot), reports, Format::NEWEST);
+                Some((slot, block?))
+            });
+            let blocks = NewBlocks::new(&tail, blocks).sorted();
+            blocks.into_iter().map(|block| block.turns).collect()
         }
 
         fn read(&self, slot: u32, from: TurnNumber) -> Result<Vec<u8>, u64> {
@@ -299,7 +280,8 @@ mod tests {
         group.apply(&[(1, 31)]);
         let expected = [vec![0, 1], vec![30, 31], vec![20, 21, 22, 23]].map(Ok);
         assert_eq!([0, 1, 2].map(|slot| group.read(slot, 0)), expected);
-        group.compact(1, "");
+        let written = [&[1, 0, 1, 1][..], &[1, 30, 1, 31], &[1, 20, 1, 21, 1, 22, 1, 23]];
+        assert_eq!(group.compact(1, ""), written);
         assert_eq!([0, 1, 2].map(|slot| group.read(slot, 0)), expected);
     }
 }

@@ -89,7 +89,7 @@ impl Compaction {
             state: format.tagged(state).into(),
             tablets: state.tablets(),
         };
-        let bytes = blocks.iter().map(|block| block.turns.len()).sum();
+        let bytes = blocks.bytes();
         let rooms = state.rooms().map(|(_, hosted)| hosted.id).collect();
         self.writing.push_back(Writing {
             number,
@@ -194,7 +194,7 @@ mod tests {
             let blocks = vec![Block { room: MatchId([1; 16]), first: 0, count: 0, turns, reports }];
             compaction.begin(
                 at(2, index),
-                Compacted { number: id(count).number, blocks },
+                Compacted { number: id(count).number, blocks: blocks.into() },
                 &rig.consensus,
                 state,
                 Format::FIRST,

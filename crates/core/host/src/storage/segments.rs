@@ -7,7 +7,7 @@ use crate::cell::Cell;
 use crate::cell::incarnation::Incarnation;
 use crate::group::history::History;
 use crate::ids::{SegmentId, SegmentNumber};
-use crate::interface::{Block, Job, SegmentFile};
+use crate::interface::{Job, NewBlocks, SegmentFile};
 use crate::outbox::Outbox;
 use crate::storage::refusals::Request;
 use crate::wire::{Lack, PeerMessage};
@@ -274,7 +274,7 @@ impl Segments {
         self.present.union(&self.damaged).map(|id| id.group).collect()
     }
 
-    pub fn write(&mut self, id: SegmentId, blocks: Vec<Block>, out: &mut Outbox) {
+    pub fn write(&mut self, id: SegmentId, blocks: NewBlocks, out: &mut Outbox) {
         self.begin_store(id);
         out.job(Job::WriteSegment { id, blocks });
     }

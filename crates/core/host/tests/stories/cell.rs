@@ -661,6 +661,7 @@ impl Cell {
         let Disk { segments, unreadable, damaged_room, .. } = self.disks.get_mut(&host).unwrap();
         let done = match job {
             Job::WriteSegment { id, blocks } => {
+                let blocks = blocks.sorted();
                 segments.insert(id, blocks);
                 Done::SegmentWritten(id)
             }

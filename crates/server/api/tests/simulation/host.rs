@@ -291,6 +291,7 @@ impl Disk {
     fn work(&mut self, job: Job, exported: &mut Vec<Vec<Block>>) -> Option<Done> {
         Some(match job {
             Job::WriteSegment { id, blocks } => {
+                let blocks = blocks.sorted();
                 self.segments.insert(id, blocks);
                 Done::SegmentWritten(id)
             }

@@ -8,7 +8,7 @@ use super::on_disk;
 use super::watch::Watch;
 use crate::mailbox::{Alarm, DiskError, Mailbox, Message};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use ironfield_core_host::{Block, Done, SegmentId};
+use ironfield_core_host::{Block, Done, NewBlocks, SegmentId};
 use ironfield_protocol::MatchId;
 use ironfield_server_storage::segment::{self, Segments};
 use rustc_hash::FxHashSet;
@@ -29,7 +29,7 @@ const WAITING_MAX: u32 = 5;
 
 /// A change to one segment's file.
 pub enum Change {
-    Write(SegmentId, Vec<Block>),
+    Write(SegmentId, NewBlocks),
     Install(SegmentId, Vec<u8>),
     Delete(SegmentId),
     Trim(SegmentId, Arc<[MatchId]>),
@@ -112,7 +112,7 @@ impl Writer {
     fn make(&mut self, change: &Change, later: u32) -> io::Result<()> {
         match *change {
             Change::Write(id, ref blocks) => {
-                let mut unrested = 0;
+                let (blocks, mut unrested) = (blocks.sorted(), 0);
                 let paced = blocks.iter().inspect(|block| {
                     if unrested >= REST_EVERY_BYTES {
                         self.arrived.extend(self.changes.try_iter());
@@ -184,7 +184,7 @@ fn changes_that_come_during_a_rest_are_all_made_in_their_order() {
     let blocks = vec![Block { room, first: 0, count: 1, turns, reports: Default::default() }; 2];
     let ((mailbox, _inbox), watch) = (crate::mailbox::for_test(), Watch::default());
     let (sender, changes) = crossbeam_channel::unbounded();
-    let write = |count| Change::Write(id(count), blocks.clone());
+    let write = |count| Change::Write(id(count), blocks.clone().into());
     let all =
         [write(0), write(1), Change::Delete(id(0)), Change::Delete(id(1)), write(0), write(2)];
     all.into_iter().for_each(move |change| sender.send(change).unwrap());

@@ -73,7 +73,7 @@ fn a_damaged_segment_is_not_deleted_while_a_compaction_is_writing() {
     host.replicas.each_active(|group| {
         group.state.enter_term(1);
         let (consensus, state) = (&group.consensus, &group.state);
-        let compacted = Compacted { number: id.number, blocks: Vec::new() };
+        let compacted = Compacted { number: id.number, blocks: Vec::new().into() };
         group.compaction.begin(Position::FOUNDING, compacted, consensus, state, format, cx);
     });
     host.cx.segments.on_stored(id);
