@@ -6,6 +6,7 @@
 //!
 //! It also spreads clients out again after a failure. The first edge of the pass is the client's
 //! home. A client that is elsewhere puts its standby there once it can, and then moves back.
+//! A standby goes back to its own place too, or the next failure would send all of an edge's players one way.
 
 use crate::output::{ConnId, Effect, Output};
 use ironfield_protocol::client::{ClientMessage, VERSION_3, path_allowance};
@@ -24,6 +25,10 @@ const DIAL_DOUBLINGS_MAX: u32 = 2;
 /// How long an edge is left alone once it has gone silent, or has refused or closed a connection.
 /// It is dead or overloaded, and either way a crowd's handshakes would only do harm.
 const LEAVE_ALONE_MS: Range<u64> = 15_000..35_000;
+
+/// A client that has a standby stops trying to put it back at an edge, other than home, that has failed this many times
+/// in a row. A handshake is dear to an edge that is too full for it.
+const FAILURES_MAX: u8 = 3;
 
 /// How long an edge has to accept a standby, or to answer its `Ping`. A long path adds to it, and it
 /// doubles along with the wait above.
@@ -72,6 +77,10 @@ impl Connection {
 struct Candidate {
     address: EdgeAddress,
     not_before: Time,
+    /// Whether the primary's edge advises that it takes no clients.
+    is_down: bool,
+    /// How often it has failed this client since it last came up or accepted a standby.
+    failures: u8,
 }
 
 pub(crate) struct Standby {
@@ -84,6 +93,8 @@ pub(crate) struct Standby {
     /// A spectator keeps a standby only in order to return home.
     is_player: bool,
     ready: Option<Connection>,
+    /// The place in `edges` of the last standby that was accepted.
+    ready_at: Option<usize>,
     /// It replaces `ready` if it is accepted.
     attempt: Option<Connection>,
     last_opened: Option<ConnId>,
@@ -107,6 +118,7 @@ impl Standby {
             primary_at: None,
             is_player,
             ready: None,
+            ready_at: None,
             attempt: None,
             last_opened: None,
             next_dial: Time::NEVER,
@@ -126,12 +138,28 @@ impl Standby {
         for address in edges.iter().cloned() {
             match self.edges.iter().position(|known| known.address.node == address.node) {
                 Some(at) => self.edges[at].address = address,
-                None => self.edges.push(Candidate { address, not_before: Time::ZERO }),
+                None => self.edges.push(Candidate {
+                    address,
+                    not_before: Time::ZERO,
+                    is_down: false,
+                    failures: 0,
+                }),
             }
         }
         let mut is_kept = EdgeAddress::first_of_each_transport(crate::route::EDGES_MAX);
         self.edges.retain(|edge| is_kept(&edge.address));
-        self.locate_primary();
+        self.locate();
+    }
+
+    /// Takes the primary's advice on which edges are `down`. One that has come up again is worth another try.
+    pub fn advise(&mut self, now: Time, down: &[NodeId]) {
+        for edge in &mut self.edges {
+            let was_down = std::mem::replace(&mut edge.is_down, down.contains(&edge.address.node));
+            if was_down && !edge.is_down {
+                let wait = Duration::from_millis(self.rng.u64(DIAL_AFTER_MS));
+                (edge.not_before, edge.failures) = (now + wait, 0);
+            }
+        }
     }
 
     /// Puts `edges` ahead of those that are known, so that the first is the client's home from now on.
@@ -145,9 +173,9 @@ impl Standby {
         }
     }
 
-    fn locate_primary(&mut self) {
-        self.primary_at =
-            self.edges.iter().position(|edge| Some(edge.address.node) == self.primary);
+    fn locate(&mut self) {
+        let place = |node| self.edges.iter().position(|edge| Some(edge.address.node) == node);
+        (self.primary_at, self.ready_at) = (place(self.primary), place(self.node()));
     }
 
     /// The client has been welcomed at `node`, so a standby should be kept somewhere else.
@@ -159,7 +187,9 @@ impl Standby {
         if let Some(left) = self.primary.replace(node).filter(|_| !self.is_home(node)) {
             self.leave_alone(now, left);
         }
-        self.locate_primary();
+        self.locate();
+        // The last edge's advice has lapsed, and this one gives its own only if it has any.
+        self.edges.iter_mut().for_each(|edge| edge.is_down = false);
         self.connections().for_each(|connection| self.name_primary(connection.id, out));
         self.next_dial = now + self.some_ms(DIAL_AFTER_MS);
         if std::mem::take(&mut self.is_returning) && self.is_home(node) {
@@ -176,6 +206,10 @@ impl Standby {
 
     pub fn ready(&self) -> Option<ConnId> {
         self.ready.as_ref().map(|connection| connection.id)
+    }
+
+    pub fn node(&self) -> Option<NodeId> {
+        self.ready.as_ref().map(|connection| connection.node)
     }
 
     pub fn round_trip(&self) -> Option<Duration> {
@@ -224,6 +258,10 @@ impl Standby {
         if let Some(replaced) = self.ready.replace(accepted) {
             out.effects.push_back(Effect::Close { conn: replaced.id });
         }
+        self.locate();
+        if let Some(at) = self.ready_at {
+            self.edges[at].failures = 0;
+        }
     }
 
     /// Gives up a connection that has closed, been refused or gone silent.
@@ -235,7 +273,7 @@ impl Standby {
             self.return_home_at = Time::NEVER;
         }
         self.next_dial = now + self.some_ms(DIAL_AFTER_MS) * (1 << self.doublings);
-        if was_attempt && !self.is_home(node) {
+        if was_attempt && self.ready.is_none() && !self.is_home(node) {
             self.doublings = DIAL_DOUBLINGS_MAX.min(self.doublings + 1);
         }
         self.leave_alone(now, node);
@@ -254,6 +292,7 @@ impl Standby {
     fn leave_alone(&mut self, now: Time, node: NodeId) {
         if let Some(edge) = self.edges.iter_mut().find(|edge| edge.address.node == node) {
             edge.not_before = now + self.leave_alone_for;
+            edge.failures = edge.failures.saturating_add(1);
         }
     }
 
@@ -326,15 +365,20 @@ impl Standby {
     }
 
     /// The edges that are worth dialling now, best first: home, and then those that follow the
-    /// primary in the pass. Only home is better than a standby that works.
+    /// primary in the pass. A standby that works gives way only to an edge that is up.
     fn better_edges(&self) -> impl Iterator<Item = &Candidate> {
         let at = self.primary_at.filter(|_| self.attempt.is_none());
         let home = at.filter(|&at| at > 0).map(|_| 0);
-        let needs_one = self.is_player && self.ready.is_none();
-        let others = at.filter(|_| needs_one).map(|at| (at + 1..self.edges.len()).chain(1..at));
-        let ready = self.ready.as_ref().map(|ready| ready.node);
-        let edges = home.into_iter().chain(others.into_iter().flatten()).map(|at| &self.edges[at]);
-        edges.take_while(move |edge| Some(edge.address.node) != ready)
+        let others =
+            at.filter(|_| self.is_player).map(|at| (at + 1..self.edges.len()).chain(1..at));
+        let places = home.into_iter().chain(others.into_iter().flatten());
+        let has_one = self.ready.is_some();
+        let is_promising = move |&at: &usize| {
+            let edge = &self.edges[at];
+            !has_one || !(edge.is_down || (edge.failures >= FAILURES_MAX && at > 0))
+        };
+        let better = places.take_while(move |&at| !has_one || Some(at) != self.ready_at);
+        better.filter(is_promising).map(|at| &self.edges[at])
     }
 
     fn connections(&self) -> impl Iterator<Item = &Connection> {

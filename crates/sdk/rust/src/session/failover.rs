@@ -11,8 +11,10 @@ use std::cmp::Ordering;
 impl Session {
     pub(super) fn tick_standby(&mut self, now: Time) {
         let Position::Flowing { next, .. } = self.position else { return };
+        let is_wanted = self.route.wants_another(now)
+            && self.standby.node().is_some_and(|node| self.route.may_go_to(now, node));
         if self.route.is_free_to_move()
-            && (self.route.wants_another(now) || self.standby.is_time_to_return_home(now))
+            && (is_wanted || self.standby.is_time_to_return_home(now))
             && let Some(standby) = self.standby.take(now, &mut self.out)
         {
             self.route.promote(now, standby, &self.ticket, Start::Turn(next), &mut self.out);

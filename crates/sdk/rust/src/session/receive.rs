@@ -142,6 +142,7 @@ impl Session {
             }
             ServerMessage::Pings(pings) if welcomed => self.smoothness.pings = pings,
             ServerMessage::Advice { is_congested, down } if welcomed => {
+                self.standby.advise(now, &down);
                 (self.route.is_congested, self.route.down) = (is_congested, down);
             }
             ServerMessage::Departure { turn } if welcomed => {
@@ -172,7 +173,8 @@ impl Session {
                 self.config.keep_reachable(&mut edges);
                 if welcomed && edges.first().is_some_and(|edge| Some(edge.node) == home) {
                     self.standby.rehome(now, &edges);
-                    match self.config.standby {
+                    self.standby.advise(now, &self.route.down);
+                    match self.config.standby || home == self.edge() {
                         true => self.route.prefer(edges),
                         false => self.route.moved(now, conn, edges, &mut self.out),
                     }

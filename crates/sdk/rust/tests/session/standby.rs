@@ -460,3 +460,80 @@ fn a_standby_that_is_accepted_during_an_attempt_takes_the_seat_when_that_fails()
     let is_hello = |it: &ClientMessage| matches!(it, ClientMessage::Hello { .. });
     assert!(rig.conns[STANDBY].messages().iter().any(is_hello));
 }
+
+fn advise(rig: &mut Rig, conn: usize, down: &[u32]) {
+    let down = down.iter().copied().map(NodeId).collect();
+    rig.say(conn, ServerMessage::Advice { is_congested: false, down });
+}
+
+fn has_said_hello(rig: &Rig, conn: usize) -> bool {
+    rig.conns[conn].messages().iter().any(|it| matches!(it, ClientMessage::Hello { .. }))
+}
+
+/// Plays beside a standby that answers, and returns the nodes that were dialled meanwhile.
+fn dials_beside(rig: &mut Rig, [primary, standby]: [usize; 2], turns: u32) -> Vec<u32> {
+    let before = rig.conns.len();
+    for _ in 0..turns {
+        rig.live(primary, 1);
+        rig.say(standby, ServerMessage::Alive);
+    }
+    rig.conns[before..].iter().map(|conn| conn.node).collect()
+}
+
+/// Edge 2 has stopped, and the standby has gone to edge 3 as connection 2.
+fn with_a_displaced_standby() -> Rig {
+    let mut rig = with_standby();
+    rig.hang_up(STANDBY);
+    advise(&mut rig, PRIMARY, &[2]);
+    assert_eq!(next_dial(&mut rig, PRIMARY), 3);
+    assert!(dials_beside(&mut rig, [PRIMARY, 2], 600).is_empty());
+    rig
+}
+
+#[test]
+fn a_standby_goes_back_to_its_own_edge_once_that_has_restarted() {
+    let mut rig = with_a_displaced_standby();
+    advise(&mut rig, PRIMARY, &[]);
+    let dialled = (0..101).find_map(|_| dials_beside(&mut rig, [PRIMARY, 2], 1).pop());
+    assert!(dialled == Some(2) && rig.conns[2].open);
+    rig.say(3, ServerMessage::Alive);
+    assert!(!rig.conns[2].open);
+    assert!(dials_beside(&mut rig, [PRIMARY, 3], 600).is_empty());
+}
+
+#[test]
+fn a_standby_that_works_tries_only_three_times_to_go_back() {
+    let mut rig = with_a_displaced_standby();
+    advise(&mut rig, PRIMARY, &[]);
+    assert_eq!(dials_beside(&mut rig, [PRIMARY, 2], 3000), [2, 2, 2]);
+    assert!(rig.conns[2].open);
+}
+
+#[test]
+fn a_move_takes_the_standby_only_if_it_lists_its_edge() {
+    for (listed, takes_it) in [(&[3, 2][..], true), (&[], true), (&[9], false)] {
+        let mut rig = with_standby();
+        rig.say(PRIMARY, ServerMessage::Move { edges: listed.iter().copied().map(edge).collect() });
+        assert_eq!(has_said_hello(&rig, STANDBY), takes_it, "{listed:?}");
+        assert_eq!(rig.conns[rig.newest()].node, if takes_it { 2 } else { 9 });
+    }
+}
+
+#[test]
+fn a_standby_that_a_move_left_out_takes_the_seat_once_the_old_edge_has_gone() {
+    let mut rig = with_standby();
+    rig.say(PRIMARY, ServerMessage::Move { edges: vec![edge(9)] });
+    rig.hang_up(PRIMARY);
+    rig.hang_up(2);
+    assert!(has_said_hello(&rig, STANDBY));
+}
+
+#[test]
+fn a_player_whose_new_home_is_its_present_edge_stays_and_learns_the_others() {
+    let mut rig = Rig::playing(5);
+    rig.say(PRIMARY, ServerMessage::Home { edges: vec![edge(1), edge(9)] });
+    rig.live(PRIMARY, 300);
+    assert_eq!(rig.conns.len(), 1);
+    rig.hang_up(PRIMARY);
+    assert_eq!(rig.conns[1].node, 9);
+}
