@@ -94,6 +94,7 @@ pub struct Edge {
     advice: advice::Advice,
     lines: client::lines::Lines,
     draining: bool,
+    exodus: client::draining::Exodus,
     short_of_memory: bool,
     /// The counters of [`Stats`]. Its gauges are filled in by [`Edge::stats`].
     counts: Stats,
@@ -136,6 +137,7 @@ impl Edge {
             advice: advice::Advice::default(),
             lines: Default::default(),
             draining: false,
+            exodus: client::draining::Exodus::default(),
             short_of_memory: false,
             counts: Stats::default(),
             settings,

@@ -121,6 +121,7 @@ impl Edge {
             self.ask_about_leaderless_groups(now);
             self.tell_of_alternatives(now);
             self.rehome_players(now);
+            self.go_on_draining(now);
             self.revise_advice(now);
         }
     }

@@ -177,6 +177,11 @@ impl Membership {
         self.members(status).into_iter().map(with_load).collect()
     }
 
+    /// The latest load that another member has reported.
+    pub fn load_of(&self, node: NodeId) -> Option<Arc<Load>> {
+        self.liveness().load(node)
+    }
+
     fn subscribe(&self) -> watch::Receiver<Arc<View>> {
         self.0.view.subscribe()
     }

@@ -96,6 +96,7 @@ impl EdgeDriver {
             address: address(machine),
             is_serving: true,
             is_gateway: machine >= world.scenario.hosts,
+            ..OtherEdge::default()
         };
         core.set_other_edges(Time::ZERO, others.map(other).collect());
         process.schedule(Duration::ZERO, ProcessEvent::TickEdge, world);

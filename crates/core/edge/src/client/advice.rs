@@ -77,7 +77,9 @@ impl Edge {
     pub(crate) fn revise_advice(&mut self, now: Time) {
         let it = &mut self.advice;
         it.suspected_at.retain(|_, &mut at| now - at < SUSPECTED_FOR);
-        let down = self.alternatives.down().chain(it.suspected_at.keys().copied()).collect();
+        let shunned = self.shunned.until.keys().filter(|&&node| self.shunned.includes(now, node));
+        let doubted = it.suspected_at.keys().chain(shunned).copied();
+        let down = self.alternatives.down().chain(doubted).collect();
         let is_congested = it.is_short_of_time(now);
         if it.down != down || it.is_congested != is_congested {
             (it.down, it.is_congested) = (down, is_congested);

@@ -1,12 +1,13 @@
 //! Tells clients of the cell's new edges, once those that they know have been replaced.
 //!
-//! A client learns addresses only from its pass and from `Move`. If the other nodes of its pass are
+//! A client learns addresses only from its pass, from `Move` and from `Home`. If the other nodes of its pass are
 //! replaced during a match, a crash of this edge would leave it nowhere to go. So when a third of the
-//! other edges that offer some transport have gone for good, or to another address, every client is asked to
-//! move. That costs it no turn. The edge cannot tell which clients need it, because it does not know what their
+//! other edges that offer some transport have gone for good, or to another address, every client is told
+//! of the rest. A player that knows `Home` is given this edge as its home, and so stays. Any other client is asked to
+//! move, which costs it no turn. The edge cannot tell which clients need it, because it does not know what their
 //! passes list.
 
-use crate::client::conn::Cursor;
+use crate::client::conn::{Cursor, Role};
 use crate::overload::scheduler::{Class, Work};
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::ServerMessage;
@@ -28,18 +29,28 @@ pub const MOVES_PER_SWEEP: usize = 10;
 /// The most edges of each transport that a `Move` lists. The SDKs keep no more.
 const LISTED_MAX: usize = 16;
 
-/// Another node of the cell that takes clients.
-#[derive(Clone, Debug)]
+/// A node of the cell that takes clients.
+#[derive(Clone, Debug, Default)]
 pub struct OtherEdge {
     pub address: EdgeAddress,
     pub is_serving: bool,
     pub is_gateway: bool,
+    /// Whether it is this edge's own node.
+    pub is_own: bool,
+    /// Its zone and its machine.
+    pub place: [String; 2],
+    pub threads: usize,
+    /// The players of all those threads, as it last reported them.
+    pub players: usize,
 }
 
 #[derive(Default)]
 pub struct Alternatives {
     /// All the other edges, whether or not they are known to serve.
     pub members: Vec<OtherEdge>,
+    pub own: Option<OtherEdge>,
+    /// How many lists for `Home` have been made.
+    homes_listed: usize,
     /// When each other edge last served, unless it has gone.
     served_at: BTreeMap<NodeId, Time>,
     /// Where each other edge last served, or else where it was first listed.
@@ -63,6 +74,25 @@ impl Alternatives {
         idle.map(|edge| edge.address.node).chain(removed)
     }
 
+    /// The edges of a `Home` that names `home`, if that serves. A player keeps its standby at the second. So each list
+    /// has another of the edges that are furthest from failing with its home, and goes round the circle from there.
+    pub fn list_for_home(&mut self, home: NodeId) -> Option<Vec<EdgeAddress>> {
+        let mut circle =
+            Vec::from_iter(self.members.iter().chain(&self.own).filter(|it| it.is_serving));
+        let at = circle.iter().position(|it| it.address.node == home)?;
+        circle.rotate_left(at);
+        let (home, rest) = circle.split_first_mut()?;
+        let drawbacks = |it: &OtherEdge| {
+            let [zone, machine] = [0, 1].map(|level| it.place[level] == home.place[level]);
+            (zone, machine, it.is_gateway != home.is_gateway)
+        };
+        let least = rest.iter().map(|it| drawbacks(it)).min();
+        let best = Vec::from_iter((0..rest.len()).filter(|&at| Some(drawbacks(rest[at])) == least));
+        rest.rotate_left(self.homes_listed.checked_rem(best.len()).map_or(0, |turn| best[turn]));
+        self.homes_listed += 1;
+        Some(listed(circle.into_iter()))
+    }
+
     fn serves(&self, node: NodeId) -> bool {
         self.serving.iter().any(|edge| edge.address.node == node)
     }
@@ -82,9 +112,10 @@ impl Alternatives {
 }
 
 impl Edge {
-    /// Gives the edge the cell's other edges. Call it about once a second.
+    /// Gives the edge the cell's other edges, and its own. Call it about once a second.
     pub fn set_other_edges(&mut self, now: Time, mut edges: Vec<OtherEdge>) {
         let it = &mut self.alternatives;
+        it.own = edges.extract_if(.., |edge| edge.is_own).last();
         let is_member = |node| edges.iter().any(|edge| edge.address.node == node);
         let has_gone = |&node: &NodeId, at: &mut Time| !is_member(node) || now - *at >= GONE_AFTER;
         for (node, _) in it.served_at.extract_if(.., has_gone) {
@@ -118,28 +149,33 @@ impl Edge {
         }
     }
 
-    /// Asks a few of the clients that have yet to be told to move. The sweep calls this.
+    /// Tells a few of the clients that have yet to be told. The sweep calls this.
     pub(crate) fn tell_of_alternatives(&mut self, now: Time) {
-        let Alternatives { serving, untold, .. } = &mut self.alternatives;
-        if serving.is_empty() {
+        let it = &mut self.alternatives;
+        if it.serving.is_empty() {
             return;
         }
-        for (id, serial) in untold.split_off(untold.len().saturating_sub(MOVES_PER_SWEEP)) {
+        let own = it.own.as_ref().map(|own| own.address.node).filter(|_| !self.draining);
+        for (id, serial) in it.untold.split_off(it.untold.len().saturating_sub(MOVES_PER_SWEEP)) {
             let Some(conn) = self.conns.get_mut(id) else { continue };
-            match conn
-                .client()
-                .filter(|client| client.claim.serial == serial)
-                .map(|it| it.stored_cursor)
-            {
-                Some(Cursor::Turn(_)) => {
-                    serving.rotate_left(1);
-                    conn.notify(&move_to(serving, 0));
-                    self.scheduler.push(Class::Spectator, Work::Write(id), now);
-                }
-                // A move would begin its snapshot again.
-                Some(_) => untold.insert(0, (id, serial)),
-                None => {}
+            let Some(client) = conn.client().filter(|client| client.claim.serial == serial) else {
+                continue;
+            };
+            // A move would begin its snapshot again.
+            if !matches!(client.stored_cursor, Cursor::Turn(_)) {
+                it.untold.insert(0, (id, serial));
+                continue;
             }
+            let may_stay = client.speaks_version_3 && matches!(client.role, Role::Player(_));
+            let message = match own.filter(|_| may_stay).and_then(|own| it.list_for_home(own)) {
+                Some(edges) => ServerMessage::Home { edges },
+                None => {
+                    it.serving.rotate_left(1);
+                    move_to(&it.serving, 0)
+                }
+            };
+            conn.notify(&message);
+            self.scheduler.push(Class::Spectator, Work::Write(id), now);
         }
     }
 }
@@ -154,7 +190,7 @@ pub fn move_to(edges: &[OtherEdge], first: usize) -> ServerMessage<'static> {
 }
 
 /// The addresses of as many of these edges as a client keeps.
-pub fn listed<'a>(edges: impl Iterator<Item = &'a OtherEdge>) -> Vec<EdgeAddress> {
+fn listed<'a>(edges: impl Iterator<Item = &'a OtherEdge>) -> Vec<EdgeAddress> {
     let mut is_listed = EdgeAddress::first_of_each_transport(LISTED_MAX);
     edges.map(|it| &it.address).filter(|it| is_listed(it)).cloned().collect()
 }

@@ -4,9 +4,9 @@ use crate::client::conn::{ConnState, Role};
 use crate::overload::scheduler::{Class, Work};
 use crate::sweep::PING_MISSED_AFTER;
 use crate::{ConnId, Edge};
+use ironfield_protocol::Time;
 use ironfield_protocol::client::{CloseReason, ServerMessage};
 use ironfield_protocol::upstream::ToHost;
-use ironfield_protocol::{EdgeAddress, Time};
 
 /// The reason why a client is disconnected, and a line of detail for whoever reads its log.
 pub type Disconnect = (CloseReason, &'static str);
@@ -24,20 +24,6 @@ impl Edge {
     /// use of its pass.
     pub fn displace(&mut self, now: Time, id: ConnId) {
         self.disconnect(now, id, CloseReason::Displaced, "");
-    }
-
-    /// Asks every client to move to one of `edges`, and admits no more.
-    pub fn drain(&mut self, now: Time, edges: Vec<EdgeAddress>) {
-        self.draining = true;
-        self.feeds.keys().into_iter().for_each(|key| self.report_overdue_turn(key));
-        let message = ServerMessage::Move { edges };
-        for id in (0..self.conns.span()).map(ConnId) {
-            let Some(conn) = self.conns.get_mut(id) else { continue };
-            if conn.client().is_some() {
-                conn.notify(&message);
-                self.scheduler.push(Class::Spectator, Work::Write(id), now);
-            }
-        }
     }
 
     /// Disconnects a client: frees its place, and queues a `Bye` behind its other notices.

@@ -3,6 +3,7 @@
 pub mod advice;
 pub mod alternatives;
 pub mod conn;
+pub mod draining;
 mod greeting;
 mod incoming;
 mod joining;

@@ -3,7 +3,6 @@
 //! A player then moves as it returns home after a failure: it opens a standby there, and goes over once that has worked
 //! for a while. So no turn is late, and a player that cannot reach its new home stays.
 
-use crate::client::alternatives::listed;
 use crate::client::conn::Role;
 use crate::overload::scheduler::{Class, Work};
 use crate::{ConnId, Edge};
@@ -60,16 +59,13 @@ impl Edge {
 
     /// Tells a few of the chosen players. The sweep calls this.
     pub(crate) fn rehome_players(&mut self, now: Time) {
-        let (untold, others) = (&mut self.rehoming, &self.alternatives.members);
+        let untold = &mut self.rehoming;
         for (id, serial, to) in untold.split_off(untold.len().saturating_sub(TOLD_PER_SWEEP)) {
-            if let Some(home) = others.iter().position(|it| it.address.node == to && it.is_serving)
-                && let Some(conn) = self.conns.get_mut(id)
+            if let Some(conn) = self.conns.get_mut(id)
                 && conn.client().is_some_and(|client| client.claim.serial == serial)
+                && let Some(edges) = self.alternatives.list_for_home(to)
             {
-                // The list is a circle whose neighbours are in different zones, as in a pass.
-                let circle =
-                    others[home..].iter().chain(&others[..home]).filter(|it| it.is_serving);
-                conn.notify(&ServerMessage::Home { edges: listed(circle) });
+                conn.notify(&ServerMessage::Home { edges });
                 self.counts.players_rehomed += 1;
                 self.scheduler.push(Class::Spectator, Work::Write(id), now);
             }

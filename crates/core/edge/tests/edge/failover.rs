@@ -472,6 +472,7 @@ fn clients_are_told_of_new_edges_at_a_measured_pace_once_few_that_they_know_are_
             },
             is_serving: !down.contains(node),
             is_gateway: *node == 6,
+            ..OtherEdge::default()
         };
         for _ in 0..seconds {
             rig.edge.set_other_edges(rig.now, members.iter().map(edge).collect());
@@ -514,9 +515,11 @@ fn clients_are_told_of_an_edge_that_is_back_at_another_address() {
                 address: EdgeAddress { udp: Some(format!("host-{node}")), ..address(node) },
                 is_serving: true,
                 is_gateway: false,
+                ..OtherEdge::default()
             };
             let address = EdgeAddress { tcp: Some(tcp.into()), ..address(22) };
-            let gateway = OtherEdge { address, is_serving, is_gateway: true };
+            let gateway =
+                OtherEdge { address, is_serving, is_gateway: true, ..OtherEdge::default() };
             rig.edge.set_other_edges(rig.now, (1..=hosts).map(host).chain([gateway]).collect());
             rig.play(10);
         };
@@ -543,7 +546,12 @@ fn clients_are_told_once_of_each_gateway_that_takes_the_place_of_their_only_othe
         let mut rig = Rig::new();
         let client = rig.spectator(Start::Turn(0));
         let address = |node| EdgeAddress { node: NodeId(node), ..EdgeAddress::default() };
-        let edge = |address, is_gateway| OtherEdge { address, is_serving: true, is_gateway };
+        let edge = |address, is_gateway| OtherEdge {
+            address,
+            is_serving: true,
+            is_gateway,
+            ..OtherEdge::default()
+        };
         for (round, tcp) in (0..).zip(["a", "b", "b", "c", "a"]) {
             let node = 22 + id_step * [0, 1, 1, 2, 3][round];
             let gateway = edge(EdgeAddress { tcp: Some(tcp.into()), ..address(node) }, true);
@@ -570,7 +578,7 @@ fn a_move_lists_edges_of_every_transport_however_many_gateways_lack_one() {
     let edge = |node| {
         let (tcp, udp) = ((node > 20).then(String::new), (node < 20).then(String::new));
         let address = EdgeAddress { node: NodeId(node), tcp, udp, ..EdgeAddress::default() };
-        OtherEdge { address, is_serving: true, is_gateway: node > 20 }
+        OtherEdge { address, is_serving: true, is_gateway: node > 20, ..OtherEdge::default() }
     };
     for hosts in [2..=3, 4..=5] {
         rig.edge.set_other_edges(rig.now, hosts.chain(21..=40).map(edge).collect());

@@ -414,7 +414,7 @@ fn only_those_who_ask_for_advice_hear_of_congestion_and_of_edges_that_are_down()
     rig.says(asking, &ClientMessage::WantAdvice);
     let other = |node, is_serving| {
         let address = EdgeAddress { node: NodeId(node), ..EdgeAddress::default() };
-        OtherEdge { address, is_serving, is_gateway: true }
+        OtherEdge { address, is_serving, is_gateway: true, ..OtherEdge::default() }
     };
     rig.play(3);
     rig.edge.set_other_edges(rig.now, vec![other(7, false), other(8, true)]);

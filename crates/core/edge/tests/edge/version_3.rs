@@ -200,6 +200,7 @@ fn players_that_can_be_given_a_new_home_are_until_the_share_is_full() {
         address: EdgeAddress { node: NodeId(node), tcp: Some(String::new()), ..Default::default() },
         is_serving: node != 6,
         is_gateway: false,
+        ..OtherEdge::default()
     };
     rig.edge.set_other_edges(rig.now, [4, 5, 6, 7].map(edge).into());
     let older = rig.player(0, 0);
@@ -220,4 +221,61 @@ fn players_that_can_be_given_a_new_home_are_until_the_share_is_full() {
     assert!(order(5, 2).concat().is_empty(), "the share is too small for a player");
     assert!(order(6, 100).concat().is_empty(), "that edge does not serve");
     assert_eq!(order(5, 100), [vec![], vec![], vec![5, 7, 4]]);
+}
+
+/// A serving host with one thread. Each is in a zone of its own, but for nodes 1 and 2. Node 1 is the rig's.
+fn host_with(node: u32, players: usize) -> OtherEdge {
+    OtherEdge {
+        address: EdgeAddress { node: NodeId(node), tcp: Some(String::new()), ..Default::default() },
+        is_serving: true,
+        is_own: node == 1,
+        place: [node.max(2), node].map(|it| it.to_string()),
+        threads: 1,
+        players,
+        ..OtherEdge::default()
+    }
+}
+
+/// The lists of all the clients' `Move`s, and those of their `Home`s.
+fn moves_and_homes(rig: &Rig) -> [Vec<Vec<u32>>; 2] {
+    [true, false].map(|is_move| {
+        let nodes = |message| match (message, is_move) {
+            (ServerMessage::Move { edges }, true) | (ServerMessage::Home { edges }, false) => {
+                Some(Vec::from_iter(edges.iter().map(|it| it.node.0)))
+            }
+            _ => None,
+        };
+        rig.clients.iter().flat_map(|client| client.pick(nodes)).collect()
+    })
+}
+
+#[test]
+fn players_learn_of_a_replacement_without_moving_and_keep_their_standbys_in_other_zones() {
+    let mut rig = Rig::new();
+    let list = |rig: &mut Rig, nodes: [u32; 4]| {
+        rig.edge.set_other_edges(rig.now, nodes.map(|node| host_with(node, 0)).into());
+        rig.wait_ms(100);
+    };
+    rig.version = VERSION_3;
+    (0..2).for_each(|seat| _ = rig.player(seat, 0));
+    list(&mut rig, [1, 2, 3, 4]);
+    list(&mut rig, [1, 2, 3, 5]);
+    let [moves, mut homes] = moves_and_homes(&rig);
+    homes.sort();
+    assert_eq!((moves, homes), (vec![], vec![vec![1, 3, 5, 2], vec![1, 5, 2, 3]]));
+}
+
+#[test]
+fn a_draining_edge_fills_an_empty_one_first_and_not_all_at_once() {
+    let mut rig = Rig::new();
+    (0..300).for_each(|_| _ = rig.spectator(Start::Turn(0)));
+    let others = [host_with(2, 700), host_with(3, 0), host_with(4, 5000)];
+    rig.edge.set_other_edges(rig.now, others.to_vec());
+    rig.edge.drain(rig.now, others.map(|it| it.address).into());
+    rig.wait_ms(10);
+    assert!((100..300).contains(&moves_and_homes(&rig)[0].len()));
+    rig.play(3);
+    let [moves, _] = moves_and_homes(&rig);
+    let told = |list: &[u32]| moves.iter().filter(|it| *it == list).count();
+    assert_eq!([told(&[3]), told(&[3, 2])], [200, 100]);
 }
