@@ -2,8 +2,8 @@
 
 use crate::health::evidence::Evidence;
 use crate::health::groups::Group;
-use crate::health::places;
-use ironfield_core_host::majority_of;
+use crate::health::{crowding, places};
+use ironfield_core_host::{Health, majority_of};
 use ironfield_protocol::NodeId;
 use ironfield_protocol::api::NodeState;
 
@@ -50,6 +50,17 @@ pub fn objection(evidence: &Evidence, id: NodeId) -> Option<String> {
     }
     let seats = places::lacking_without(evidence, |node| node.id == id)?;
     Some(format!("{seats} seat(s) would find no place without node {id}; first add another"))
+}
+
+/// Says why the players of node `id` would crowd another node if they moved now. A host that has been given up does not
+/// wait, since no players are sent to a new host until it has gone.
+pub fn reason_to_wait(evidence: &Evidence, id: NodeId) -> Option<String> {
+    let mut views = evidence.cores().flat_map(|(_, core)| &core.hosts);
+    let is_given_up = views.any(|it| it.id == id && it.health == Health::GivenUp);
+    let has_players = evidence.report_of(id).is_some_and(|it| it.load.players > 0);
+    let mut lacking = crowding::nodes_without_their_players(evidence).into_iter();
+    let (other, lack) = lacking.find(|it| it.0 != id).filter(|_| has_players && !is_given_up)?;
+    Some(format!("node {other} {lack}; wait until they have returned"))
 }
 
 /// Whether a node with a higher id is asking to drain at the same moment. That one will give way.

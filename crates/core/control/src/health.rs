@@ -8,6 +8,7 @@
 
 pub mod archiving;
 mod checks;
+pub(crate) mod crowding;
 mod damage;
 pub mod evidence;
 pub(crate) mod groups;

@@ -4,7 +4,7 @@
 //! that ask at once, at least one sees the other.
 
 use crate::admin::Admin;
-use ironfield_core_control::drain::{groups_that_need, has_rival, objection};
+use ironfield_core_control::drain::{groups_that_need, has_rival, objection, reason_to_wait};
 use ironfield_core_control::edge_list;
 use ironfield_protocol::{EdgeOrder, NodeId};
 use ironfield_server_cell::health::gather;
@@ -38,7 +38,8 @@ impl Rpc for MayDrain {
         let deadline = Instant::now() + RIVAL_GIVES_WAY_WITHIN;
         loop {
             let evidence = gather(node).await;
-            let Some(why) = objection(&evidence, self.0) else { return Ok(()) };
+            let why = objection(&evidence, self.0).or_else(|| reason_to_wait(&evidence, self.0));
+            let Some(why) = why else { return Ok(()) };
             if !has_rival(&evidence, self.0) || Instant::now() > deadline {
                 return Err(nothing_changed(why));
             }

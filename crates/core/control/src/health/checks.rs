@@ -2,7 +2,9 @@
 
 use crate::health::evidence::Evidence;
 use crate::health::problem::Problem;
-use crate::health::{archiving, damage, groups, keys, nodes, places, records, storage, zones};
+use crate::health::{
+    archiving, crowding, damage, groups, keys, nodes, places, records, storage, zones,
+};
 
 /// Problems are shown in this order.
 const CHECKS: &[fn(&Evidence) -> Vec<Problem>] = &[
@@ -28,6 +30,7 @@ const CHECKS: &[fn(&Evidence) -> Vec<Problem>] = &[
     places::cell_has_a_third_machine,
     places::seats_fit_without_any_host,
     places::rooms_fit_without_any_host,
+    crowding::players_have_returned,
     zones::any_zone_can_go,
     storage::segments_are_sound,
     storage::archive_is_in_order,

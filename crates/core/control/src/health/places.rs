@@ -23,7 +23,7 @@ fn held(evidence: &Evidence, count: fn(&GroupLoad) -> u32) -> u64 {
     groups.values().sum()
 }
 
-fn is_serving(report: &NodeReport) -> bool {
+pub(super) fn is_serving(report: &NodeReport) -> bool {
     report.status.state == NodeState::Ready && !report.is_leaving
 }
 

@@ -23,7 +23,7 @@ problem_names! {
     GroupsStuck, GroupsDegraded, ReplicasTogether, Elections, TwoMachines,
     NoRoomForSeats, NoRoomForReplicas, SegmentsUnverified, SegmentsMissing, ArchiveUnsafe,
     GroupsUntraced, RecordUnread, RecordOverdue, CellsUnconfirmed, ResultsOverdue,
-    FullOfResults,
+    FullOfResults, PlayersReturning,
 }
 
 impl ProblemName {

@@ -5,6 +5,10 @@ use ironfield_core_membership::load::{Effort, NodeLimits};
 
 /// Whether `health` passes for three hosts with these players. An edge thread is full with 10,000.
 fn passes_with(players: [u64; 3]) -> bool {
+    cell_with(players).problems().is_empty()
+}
+
+fn cell_with(players: [u64; 3]) -> Evidence {
     let mut cell = sound_cell();
     for (report, players) in cell.reports.iter_mut().zip(players) {
         let (clients, socket_clients, rooms) = (100_000, 100_000, 30_000);
@@ -24,15 +28,33 @@ fn passes_with(players: [u64; 3]) -> bool {
             ..Load::default()
         };
     }
-    cell.problems().is_empty()
+    cell
 }
 
 #[test]
-#[should_panic(expected = "the next host may go before any player has returned to the last")]
 fn health_waits_until_a_restarted_host_of_a_full_cell_has_players_again() {
     assert!(passes_with([4000; 3]));
     assert!(
         !passes_with([0, 6000, 6000]),
         "the next host may go before any player has returned to the last"
     );
+}
+
+#[test]
+fn health_does_not_wait_for_players_in_a_quiet_cell_nor_for_ever() {
+    assert!(passes_with([0, 1500, 1500]));
+    assert!(passes_with([3400, 4300, 4300]));
+    let mut cell = cell_with([0, 6000, 6000]);
+    cell.reports[0].status.uptime_s = 180;
+    assert_eq!(cell.problems(), []);
+}
+
+#[test]
+fn a_drain_waits_for_them_too_unless_it_moves_nobody_or_ends_a_decommission() {
+    let mut cell = cell_with([0, 6000, 6000]);
+    let waits = |cell: &Evidence| HOSTS.map(|id| crate::drain::reason_to_wait(cell, id).is_some());
+    assert_eq!(waits(&cell), [false, true, true]);
+    core(&mut cell, 1).hosts[1].health = ironfield_core_host::Health::GivenUp;
+    assert_eq!(waits(&cell), [false, false, true]);
+    assert_eq!(waits(&cell_with([4000; 3])), [false; 3]);
 }
