@@ -44,6 +44,16 @@ impl Beats {
     pub const FULL: u8 = 95;
 }
 
+/// How a node's processors have lately been used, in percent. Beats alone cannot tell a node that is kept from
+/// running from one that runs all it can, nor show how much more a machine could take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessorUse {
+    /// The share of its cores that the node itself has used, or of one core that its busiest thread has, if that is more.
+    pub own: u8,
+    /// The share of its cores that was not idle, whoever had it.
+    pub all: u8,
+}
+
 /// Times one thread's beats. It never wakes the thread: a beat that falls into a sleep is due at its end.
 #[derive(Default)]
 pub struct BeatTimer {

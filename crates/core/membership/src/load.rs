@@ -1,6 +1,7 @@
 //! How much a node carries, and how much it can. Gossip takes this to the hosts of its cell,
 //! which decide from it whether the cell has room for more.
 
+use ironfield_protocol::beat::ProcessorUse;
 use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::{GroupId, NodeInfo};
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,9 @@ pub struct Load {
     /// How many spectators have begun to watch there since it started.
     #[serde(default, with = "OptionalSince::<2>")]
     pub spectators_arrived: u64,
+    /// Shunning goes by this, which counts all of a node's work.
+    #[serde(default, with = "OptionalSince::<5>")]
+    pub processors: ProcessorUse,
 }
 
 /// The most that one node takes.

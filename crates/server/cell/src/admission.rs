@@ -245,6 +245,7 @@ impl CellMonitor {
             socket_clients: edge.socket_clients as u64,
             spectator_packets: edge.spectator_packets as u64,
             spectators_arrived: edge.spectators_arrived,
+            processors: *self.processors.lock().unwrap(),
             groups,
         }
     }

@@ -10,6 +10,7 @@ mod gateways;
 pub mod gossip;
 pub mod health;
 pub mod monitor;
+mod processors;
 pub mod telemetry;
 
 use ironfield_server_rpc::peers::spawn;
@@ -23,6 +24,7 @@ pub fn start(cell: &Arc<CellMonitor>, replace_after: Duration) {
     spawn(cell, async |node| node.membership.keep_holding_id(&*node).await);
     spawn(cell, async |node| node.metrics.run_upkeep().await);
     spawn(cell, async |node| node.keep_renewing_block().await);
+    spawn(cell, async |node| node.keep_measuring_processors().await);
     spawn(cell, async |node| node.keep_asking_older_cells().await);
     if cell.host.is_some() {
         spawn(cell, async |node| node.keep_announcing_cell().await);

@@ -8,6 +8,7 @@ use ironfield_core_control::admission::headroom::Ratchet;
 use ironfield_core_control::admission::reservations::Reservations;
 use ironfield_core_control::health::keys::Digests;
 use ironfield_protocol::CellId;
+use ironfield_protocol::beat::ProcessorUse;
 use ironfield_server_rpc::peers::Peers;
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -28,6 +29,7 @@ pub struct CellMonitor {
     /// Whether admission control is off.
     pub(crate) admits_all: bool,
     pub(crate) cores: CoreShare,
+    pub(crate) processors: Mutex<ProcessorUse>,
     pub(crate) effort: Mutex<EffortMeter>,
     pub(crate) ratchet: Mutex<Ratchet>,
     pub(crate) own_block: OwnBlock,
@@ -47,6 +49,7 @@ impl CellMonitor {
             metrics,
             admits_all,
             cores,
+            processors: Default::default(),
             drains_asked: Default::default(),
             missed_cells: Default::default(),
             stores_keys: Default::default(),

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use ironfield_core_room::Order;
 use ironfield_core_search::{Filter, Findings};
 use ironfield_protocol::api::{ArchivedSnapshot, MatchStatus, Phase};
+use ironfield_protocol::beat::ProcessorUse;
 use ironfield_protocol::format::{Needs, OptionalSince};
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, GroupId, MatchId, MatchSpec, NodeId, TurnNumber};
@@ -124,6 +125,10 @@ pub enum Call {
     /// Accepts that host's loss, and records that its machine is destroyed. The caller sends this to every host, as it
     /// does `AcceptLoss`. The answer is `Reply::Done`.
     Destroyed(Needs<4>, NodeId),
+    /// Says how each member's processors are used, as far as gossip has told. The answer is `Reply::Done`.
+    /// Only a host's own process makes this call, so it is in no format, and must stay last.
+    #[serde(skip)]
+    Processors(Vec<(NodeId, ProcessorUse)>),
 }
 
 /// A step in suspending or forking a match.

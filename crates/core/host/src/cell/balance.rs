@@ -44,9 +44,9 @@ impl Cell {
             && self.register.departures.requested().next().is_none()
     }
 
-    /// Whether some node has lately had no time to spare, so that its players would feel the work of a move.
-    pub fn is_short_of_time(&self) -> bool {
-        self.shunning.worst_lateness() >= LATE_FROM
+    /// Whether this node has lately had no time to spare, so that its players would feel any more work.
+    pub fn is_short_of_time(&self, node: NodeId) -> bool {
+        u32::from(self.shunning.worst(&node)) >= LATE_FROM || self.shunning.is_merely_busy(node)
     }
 }
 

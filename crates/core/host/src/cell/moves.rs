@@ -12,6 +12,14 @@ pub enum Move {
     Home(NodeId),
 }
 
+impl Move {
+    /// The host that gets the work.
+    pub fn receiver(self) -> NodeId {
+        let (Move::Replica { to, .. } | Move::Home(to)) = self;
+        to
+    }
+}
+
 /// What a leader says of its group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LedGroup {

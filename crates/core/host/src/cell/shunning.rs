@@ -5,10 +5,11 @@
 //! node that most hosts accuse is *shunned*: it loses its groups and its clients, and gets no new ones. It keeps
 //! its replicas and its votes, and leads where no other host can, so a wrong verdict costs only time.
 //!
-//! Clients are dear to move, and slow to come back. So a node keeps them if its peers have lately been slow too.
+//! Clients are dear to move, and slow to come back. So a node keeps them unless each of its peers has room for its share,
+//! and if its peers have lately been slow too.
 
 use crate::ids::EdgeId;
-use ironfield_protocol::beat::{Beats, SLOW_FROM};
+use ironfield_protocol::beat::{Beats, ProcessorUse, SLOW_FROM};
 use ironfield_protocol::{NodeId, Time};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +22,14 @@ const TIMES_AS_LATE: u32 = 3;
 /// No verdict may be expected to make the peers' threads busier than this, in percent.
 const BUSY_MAX: u32 = Beats::FULL as u32;
 
-/// A verdict is lifted if they have been busier than that for this long all the same, as after a death.
+/// A node that uses this much of its processors itself, in percent, has lost less than a third of their time. If it is
+/// late, it has too much to do, and so would any other node that was given its work.
+const MERELY_BUSY_FROM: u8 = 70;
+
+/// No move of clients may be expected to leave a peer's cores busier than this, in percent. Admission stops at the same share.
+const CORES_BUSY_MAX: usize = 80;
+
+/// A verdict is lifted if the peers' threads have been busier than `BUSY_MAX` for this long all the same, as after a death.
 const TOO_BUSY_FOR: Duration = Duration::from_secs(5);
 
 /// A report or an accusation counts for this long. Both are repeated every 150 ms or sooner.
@@ -62,6 +70,8 @@ struct Verdict {
     term: Duration,
     until: Time,
     too_busy_since: Option<Time>,
+    /// Whether the peers have had room for its clients. They seem to have less once those are on their way.
+    had_room: bool,
 }
 
 #[derive(Default)]
@@ -75,10 +85,12 @@ pub struct Shunning {
     /// Each unsteady node's latest spell of slowness.
     spells: BTreeMap<NodeId, Range<Time>>,
     verdicts: BTreeMap<NodeId, Verdict>,
+    /// A node that has not said counts as idle.
+    pub processors: BTreeMap<NodeId, ProcessorUse>,
     /// The nodes that this host accuses.
     pub accused: Vec<NodeId>,
     pub shunned: Vec<NodeId>,
-    /// The nodes whose clients are not moved for slowness, because half or more of their peers are unsteady.
+    /// The nodes whose clients are not moved for slowness, because a peer has no room, or half or more of them are unsteady.
     pub keep_clients: Vec<NodeId>,
     /// Whether something has been heard that should be reviewed at once.
     pub has_news: bool,
@@ -152,9 +164,17 @@ impl Shunning {
         self.is_shunned(node).then(|| self.verdicts[&node].since)
     }
 
-    /// The greatest lateness that any node has had in the last few seconds.
-    pub fn worst_lateness(&self) -> u32 {
-        self.worst.values().map(|it| it.0).max().unwrap_or(0).into()
+    /// The greatest lateness that this node has had in the last few seconds.
+    pub fn worst(&self, node: &NodeId) -> u8 {
+        self.worst.get(node).map_or(0, |it| it.0)
+    }
+
+    fn processors(&self, node: NodeId) -> ProcessorUse {
+        self.processors.get(&node).copied().unwrap_or_default()
+    }
+
+    pub fn is_merely_busy(&self, node: NodeId) -> bool {
+        self.processors(node).own >= MERELY_BUSY_FROM
     }
 
     /// Brings `accused`, `shunned` and `keep_clients` up to date.
@@ -183,8 +203,17 @@ impl Shunning {
         self.extend_verdicts(now, &nodes);
         self.accused = self.accuse(now, &nodes);
         self.count_accusations(now, &nodes);
-        let keeps = |node: &NodeId| self.has_unsteady_peers(now, *node, &nodes);
-        self.keep_clients = nodes.beats.keys().copied().filter(keeps).collect();
+        self.keep_clients.clear();
+        for &node in nodes.beats.keys() {
+            let are_steady = !self.has_unsteady_peers(now, node, &nodes);
+            let mut has_room = are_steady && self.have_peers_room(node, &nodes);
+            if let Some(it) = self.verdicts.get_mut(&node).filter(|_| self.shunned.contains(&node))
+            {
+                it.had_room |= has_room;
+                has_room = it.had_room;
+            }
+            self.keep_clients.extend((!are_steady || !has_room).then_some(node));
+        }
     }
 
     fn has_unsteady_peers(&self, now: Time, node: NodeId, nodes: &Nodes) -> bool {
@@ -194,8 +223,16 @@ impl Shunning {
         median(&self.comparable_peers(node, nodes), |peer| was_slow(peer).into()) > 0
     }
 
-    fn worst(&self, node: &NodeId) -> u8 {
-        self.worst.get(node).map_or(0, |it| it.0)
+    /// Whether each peer could take its share of this node's clients. They go to their standbys, which are everywhere.
+    /// A peer that is slow itself is no worse than where they are.
+    fn have_peers_room(&self, node: NodeId, nodes: &Nodes) -> bool {
+        let peers = self.comparable_peers(node, nodes);
+        let fits = |busy: u8, max| usize::from(busy) * (peers.len() + 1) <= max * peers.len();
+        peers.iter().all(|&peer| {
+            (fits(self.processors(peer).all, CORES_BUSY_MAX)
+                && fits(nodes.beats[&peer].busy, BUSY_MAX as usize))
+                || self.is_slow(peer, nodes)
+        })
     }
 
     /// A node with an edge is compared with the peers that have one, if any do, since only those could take its clients.
@@ -212,6 +249,7 @@ impl Shunning {
         let lateness = nodes.beats.get(&node).map_or(0, |it| u32::from(it.lateness));
         let lateness = if self.is_shunned(node) { 2 * lateness } else { lateness };
         lateness >= SLOW_FROM
+            && !self.is_merely_busy(node)
             && lateness
                 >= TIMES_AS_LATE * median(&self.comparable_peers(node, nodes), |it| self.worst(it))
     }
@@ -283,7 +321,13 @@ impl Shunning {
             let lateness = Vec::from_iter(nodes.beats.iter().map(|(id, it)| (id.0, it.lateness)));
             tracing::warn!(%node, ?lateness, "shunning a slow node");
             let term = self.verdicts.get(&node).map_or(TERM.start, |it| TERM.end.min(2 * it.term));
-            let verdict = Verdict { since: now, term, until: now + term, too_busy_since: None };
+            let verdict = Verdict {
+                since: now,
+                term,
+                until: now + term,
+                too_busy_since: None,
+                had_room: false,
+            };
             self.verdicts.insert(node, verdict);
         }
         for node in before.iter().filter(|node| !self.shunned.contains(node)) {
@@ -313,5 +357,60 @@ mod tests {
         assert_eq!(shunning.shunned, [NodeId(1)]);
         shunning.review(now, &hosts);
         assert!(shunning.accused.len() < 2, "most edges are accused");
+    }
+
+    /// Five hosts with edges, of which all the others agree with this one. Host 1 is late.
+    struct Scene(Shunning, Time);
+
+    impl Scene {
+        fn new() -> Scene {
+            Scene(Shunning::default(), Time::ZERO)
+        }
+
+        /// Plays a second with these uses of their processors. Returns whether host 1 loses its groups, and its clients.
+        fn play(&mut self, own: u8, all: [u8; 4], busy: [u8; 4]) -> [bool; 2] {
+            let (Scene(shunning, now), late) = (self, NodeId(1));
+            let hosts = Hosts::from_iter((1..=5).map(|id| (NodeId(id), true)));
+            let peers = (2..).map(NodeId).zip(all.map(|all| ProcessorUse { own: 30, all }));
+            shunning.processors = peers.chain([(late, ProcessorUse { own, all: 100 })]).collect();
+            for _ in 0..10 {
+                *now += Duration::from_millis(100);
+                for (&host, busy) in hosts.keys().zip([90].into_iter().chain(busy)) {
+                    let beats = Beats { lateness: if host == late { 50 } else { 2 }, busy };
+                    shunning.on_beats(*now, host, Thread::Edge(EdgeId(host.0.into())), beats);
+                }
+                shunning.review(*now, &hosts);
+                let accused = shunning.accused.clone();
+                (3..=5)
+                    .for_each(|host| shunning.on_accusation(*now, NodeId(host), accused.clone()));
+            }
+            let is_shunned = shunning.is_shunned(late);
+            [is_shunned, is_shunned && !shunning.keep_clients.contains(&late)]
+        }
+    }
+
+    #[test]
+    fn idle_hosts_shun_a_starved_host_and_not_one_that_is_merely_busy() {
+        assert_eq!(Scene::new().play(50, [5; 4], [5; 4]), [true, true]);
+        assert_eq!(Scene::new().play(90, [5; 4], [5; 4]), [false, false]);
+    }
+
+    #[test]
+    fn a_shunned_host_keeps_its_clients_unless_every_peer_has_room() {
+        assert_eq!(Scene::new().play(30, [60; 4], [45; 4]), [true, true]);
+        assert_eq!(Scene::new().play(30, [70; 4], [45; 4]), [true, false], "the machines are full");
+        assert_eq!(Scene::new().play(30, [40, 40, 40, 90], [45; 4]), [true, false], "one is");
+        assert_eq!(
+            Scene::new().play(30, [40; 4], [45, 45, 45, 95]),
+            [true, false],
+            "one's link is"
+        );
+    }
+
+    #[test]
+    fn clients_go_once_there_is_room_and_their_own_load_does_not_call_them_back() {
+        let mut scene = Scene::new();
+        let lose_clients = [70, 60, 78].map(|all| scene.play(30, [all; 4], [45; 4])[1]);
+        assert_eq!(lose_clients, [false, true, true]);
     }
 }

@@ -54,6 +54,10 @@ impl Host {
             Call::MaySave => Ok(Reply::Done),
             Call::Timeline(room) => self.copy_timeline(room),
             Call::Overview => Ok(Reply::Overview(self.overview())),
+            Call::Processors(uses) => {
+                cx.cell.shunning.processors = uses.into_iter().collect();
+                Ok(Reply::Done)
+            }
             Call::Drain(draining) => {
                 cx.draining = draining;
                 Ok(Reply::Done)

@@ -17,7 +17,7 @@ use std::time::Duration;
 /// The load counts as even once there has been nothing to move for this long. A handover hides its group for a round.
 const EVEN_AFTER: Duration = Duration::from_secs(4);
 
-/// A cell that is short of time moves no players, and makes one round of moves after each wait, which is this many times as long as the
+/// A node that is short of time is sent no players, and gets one round of moves after each wait, which is this many times as long as the
 /// usual one. It does not stop altogether, or a new host among late machines would stay empty.
 const SHORT_OF_TIME_SLOWER: u32 = 12;
 
@@ -38,10 +38,8 @@ impl Host {
 
         let least = u64::from(rooms_min) * u64::from(MatchSpec::default().turn_hz);
         let kind = |node| cell.get(node).map(|host| host.status.avoid_leading);
-        if cell.is_short_of_time() {
-            it.players.wait(now);
-        }
-        for (edge, shares) in it.players.review(now, kind, least) {
+        let has_room = |node| !cell.is_short_of_time(node);
+        for (edge, shares) in it.players.review(now, kind, has_room, least) {
             tracing::debug!(?edge, ?shares, "evening out the players");
             self.cx.out.edge(edge, &ToEdge::Rehome { needs, shares });
         }
@@ -89,18 +87,20 @@ impl Host {
             return BTreeMap::new();
         }
         it.uneven.take_if(|&mut (_, last)| now - last >= EVEN_AFTER);
-        let is_short = self.cx.cell.is_short_of_time();
-        let slower = if is_short { SHORT_OF_TIME_SLOWER } else { 1 };
-        let wait = self.cx.config.balance_after.saturating_mul(slower);
-        let has_begun = it.uneven.is_some_and(|(since, _)| now - since >= wait);
+        let (uneven, wait) = (it.uneven, self.cx.config.balance_after);
+        let has_waited = |wait| uneven.is_some_and(|(since, _)| now - since >= wait);
+        let has_begun = has_waited(wait);
         let percent = if has_begun { balance::ENDS_AT_PERCENT } else { balance::BEGINS_AT_PERCENT };
         let groups = Vec::from_iter(groups.into_values());
-        let moves = balance::plan(&self.cx.cell, &groups, percent);
+        let mut moves = balance::plan(&self.cx.cell, &groups, percent);
         if !moves.is_empty() || groups.iter().any(|group| group.moving.is_some()) {
             it.uneven = Some((it.uneven.map_or(now, |(since, _)| since), now));
         }
-        if has_begun && is_short {
-            it.uneven = None;
+        if moves.values().any(|it| self.cx.cell.is_short_of_time(it.receiver())) {
+            match has_waited(wait.saturating_mul(SHORT_OF_TIME_SLOWER)) {
+                true => it.uneven = None,
+                false => moves.clear(),
+            }
         }
         if has_begun { moves } else { BTreeMap::new() }
     }

@@ -9,7 +9,7 @@ const NAP: Duration = Duration::from_millis(50);
 /// An ordinary wait for a core is shorter than this.
 const FREEZE_MIN: Duration = Duration::from_millis(25);
 /// The unit of `/proc/stat`.
-const TICKS_PER_S: f64 = 100.0;
+pub const TICKS_PER_S: f64 = 100.0;
 
 /// Notices when the process does not run at all, whatever stops it, by how long a thread oversleeps.
 #[derive(Clone, Default)]

@@ -45,7 +45,14 @@ impl PlayerBalance {
     }
 
     /// Call this about once a second while the cell is calm. Fewer than `least` turns a second are not worth moving.
-    pub fn review<K: Ord>(&mut self, now: Time, kind: impl Fn(NodeId) -> K, least: u64) -> Orders {
+    /// Players go only to a node that `has_room`.
+    pub fn review<K: Ord>(
+        &mut self,
+        now: Time,
+        kind: impl Fn(NodeId) -> K,
+        has_room: impl Fn(NodeId) -> bool,
+        least: u64,
+    ) -> Orders {
         let is_steady = self.reports.keys().eq(self.counts.keys())
             && self.reports.values().all(|&(.., at)| now - at < FRESH_FOR);
         let (mut orders, span) = (Orders::new(), now - self.counted_at);
@@ -58,7 +65,7 @@ impl PlayerBalance {
                 let rate = 1000 * turns / span.as_millis() as u64;
                 kinds.entry(kind(node)).or_default().entry(node).or_default().push((edge, rate));
             }
-            kinds.values().for_each(|nodes| orders.extend(even_out(nodes, least)));
+            kinds.values().for_each(|nodes| orders.extend(even_out(nodes, &has_room, least)));
             self.waits_until = now;
             if !orders.is_empty() {
                 self.wait(now);
@@ -73,18 +80,25 @@ impl PlayerBalance {
 }
 
 /// Takes the turns a second of each node's threads.
-fn even_out(nodes: &BTreeMap<NodeId, Vec<(EdgeId, u64)>>, least: u64) -> Orders {
+fn even_out(
+    nodes: &BTreeMap<NodeId, Vec<(EdgeId, u64)>>,
+    has_room: impl Fn(NodeId) -> bool,
+    least: u64,
+) -> Orders {
     let sum = |threads: &[(EdgeId, u64)]| threads.iter().map(|it| it.1).sum::<u64>();
     let each = |threads: &Vec<_>| sum(threads) / threads.len() as u64;
     let mean = each(&nodes.values().flatten().copied().collect());
-    let loads = || nodes.values().map(each);
-    let gap = loads().max().unwrap_or(0) - loads().min().unwrap_or(0);
+    let emptiest = nodes.iter().filter(|it| has_room(*it.0)).map(|it| each(it.1)).min();
+    let gap = nodes.values().map(each).max().zip(emptiest).map_or(0, |(most, least)| most - least);
     let fair = |threads: &Vec<_>| mean * threads.len() as u64;
     let lacks = nodes.iter().map(|(&node, it)| (node, fair(it).saturating_sub(sum(it))));
-    let lacks = Vec::from_iter(lacks.filter(|it| it.1 > 0));
+    let mut lacks = Vec::from_iter(lacks.filter(|it| it.1 > 0));
     let lacking = lacks.iter().map(|it| it.1).sum::<u64>();
+    lacks.retain(|it| has_room(it.0));
     let mut orders = Orders::new();
-    if 100 * gap <= UNEVEN_FROM_PERCENT * mean || lacking < least {
+    if 100 * gap <= UNEVEN_FROM_PERCENT * mean
+        || lacks.iter().map(|it| it.1).sum::<u64>() < least.max(1)
+    {
         return orders;
     }
     for threads in nodes.values().filter(|it| sum(it) > fair(it)) {

@@ -112,6 +112,9 @@ fn a_move_that_is_under_way_counts_as_made_and_keeps_its_hosts_out_of_others() {
     assert!(moves.len() == 2 && pairs.iter().all(|it| moves.values().any(|order| order == it)));
 }
 
+/// The node that has no room for more players.
+const FULL: u32 = 9;
+
 /// Plays `seconds` of edges that write these turns a second, each with its node. Returns the orders with their times.
 fn orders(rates: impl Fn(u64) -> Vec<(u32, u64)>, seconds: u64) -> Vec<(u64, players::Orders)> {
     let (mut balance, mut counts) = (players::PlayerBalance::default(), [0; 8]);
@@ -122,7 +125,7 @@ fn orders(rates: impl Fn(u64) -> Vec<(u32, u64)>, seconds: u64) -> Vec<(u64, pla
             counts[at] += rate;
             balance.on_report(now, EdgeId(at as _), NodeId(node), counts[at]);
         }
-        all.push((second, balance.review(now, |node| node.0 < 10, 500)));
+        all.push((second, balance.review(now, |node| node.0 < 10, |node| node.0 != FULL, 500)));
     }
     all.into_iter().filter(|it| !it.1.is_empty()).collect()
 }
@@ -153,7 +156,15 @@ fn players_wait_a_minute_after_trouble_that_no_edge_has_felt() {
             balance.wait(now);
             return false;
         }
-        !balance.review(now, |_| (), 500).is_empty()
+        !balance.review(now, |_| (), |_| true, 500).is_empty()
     };
     assert_eq!((0..200).find(has_orders), Some(100));
+}
+
+#[test]
+fn a_node_without_room_is_sent_no_player_and_does_not_keep_its_own() {
+    assert_eq!(orders(|_| vec![(1, 9000), (FULL, 0)], 200), []);
+    let to_the_one_with_room = [(60, [(EdgeId(0), vec![(NodeId(2), 3000)])].into())];
+    assert_eq!(orders(|_| vec![(1, 9000), (2, 0), (FULL, 0)], 100), to_the_one_with_room);
+    assert_eq!(orders(|_| vec![(FULL, 6000), (2, 0)], 100), to_the_one_with_room);
 }

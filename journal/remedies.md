@@ -1,0 +1,1 @@
+# The cell's remedies, and where there is room
