@@ -94,7 +94,7 @@ pub struct Edge {
     advice: advice::Advice,
     lines: client::lines::Lines,
     draining: bool,
-    exodus: client::draining::Exodus,
+    exodus: client::exodus::Exodus,
     short_of_memory: bool,
     /// The counters of [`Stats`]. Its gauges are filled in by [`Edge::stats`].
     counts: Stats,
@@ -137,7 +137,7 @@ impl Edge {
             advice: advice::Advice::default(),
             lines: Default::default(),
             draining: false,
-            exodus: client::draining::Exodus::default(),
+            exodus: client::exodus::Exodus::default(),
             short_of_memory: false,
             counts: Stats::default(),
             settings,

@@ -1,9 +1,6 @@
-//! Sends a draining edge's clients to the edges that have room for them.
-//!
-//! A client moves to its standby if its `Move` lists that edge, and standbys are spread over the edges that its pass
-//! knew. An edge that is new, or has just restarted, has none. So a `Move` leaves out the edges that are much fuller
-//! than the emptiest, until enough clients have been sent there to level them.
+//! Asks a draining edge's clients to move, some in each sweep.
 
+use crate::client::exodus::{Destination, Exodus};
 use crate::overload::scheduler::{Class, Work};
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::ServerMessage;
@@ -13,49 +10,6 @@ use ironfield_protocol::{EdgeAddress, Time};
 /// A crowd that moved at once would delay the turns at the edges that take it.
 const TOLD_PER_SWEEP_MIN: usize = 100;
 const SWEEPS_MAX: usize = 60;
-
-/// Edges count as level if their threads differ by no more than this many players.
-const LEVEL_WITHIN: usize = 500;
-
-/// An edge to which clients can go.
-struct Destination {
-    address: EdgeAddress,
-    /// Its players, with those that are on their way.
-    players: usize,
-    threads: usize,
-    /// Whether it is of the kind that passes prefer, host or gateway. The others are always listed, and last.
-    is_preferred: bool,
-}
-
-impl Destination {
-    fn fullness(&self) -> usize {
-        self.players / self.threads
-    }
-}
-
-#[derive(Default)]
-pub struct Exodus {
-    destinations: Vec<Destination>,
-    untold: Vec<ConnId>,
-    told_per_sweep: usize,
-}
-
-impl Exodus {
-    /// The edges for the next client, emptiest first. Each of this node's `threads` is sending one the same way.
-    fn next_list(&mut self, threads: usize) -> Vec<EdgeAddress> {
-        self.destinations.sort_by_key(|it| (!it.is_preferred, it.fullness()));
-        let Some(emptiest) = self.destinations.first_mut() else { return Vec::new() };
-        let (level, offered) = (emptiest.fullness() + LEVEL_WITHIN, emptiest.address.transports());
-        emptiest.players += threads;
-        // This edge does not know which transports the client can use.
-        let has_more = |it: &Destination| {
-            it.address.transports().into_iter().zip(offered).any(|(its, offered)| its && !offered)
-        };
-        let is_listed =
-            |it: &&Destination| !it.is_preferred || it.fullness() <= level || has_more(it);
-        self.destinations.iter().filter(is_listed).map(|it| it.address.clone()).collect()
-    }
-}
 
 impl Edge {
     /// Asks every client to move to one of `edges`, which are in a pass's order, and admits no more.

@@ -3,7 +3,8 @@
 pub mod advice;
 pub mod alternatives;
 pub mod conn;
-pub mod draining;
+mod draining;
+pub mod exodus;
 mod greeting;
 mod incoming;
 mod joining;
