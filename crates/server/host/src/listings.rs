@@ -10,7 +10,7 @@ use ironfield_protocol::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// The most listings that begin together, and share one walk over the rooms.
+/// The most listings that begin together.
 const LISTS_TOGETHER_MAX: usize = 32;
 
 /// The next ones wait this many times as long as those took to begin. The thread has a high priority, so a crowd of

@@ -11,16 +11,11 @@ use ironfield_core_search::{Filter, Findings, Key, Text, Version, fold};
 use ironfield_protocol::api::{MatchPage, PAGE_BYTES_MAX, Phase};
 use ironfield_protocol::format::Format;
 use std::borrow::Cow;
-use std::ops::Range;
 
 const LIST_MAX: usize = 1000;
 
 /// A step ends after this many rooms and bytes of names. The costliest take about half a millisecond.
 const STEP_WORK: usize = 1024;
-
-/// The most names, and the longest, that are compared as a scan begins.
-const GLANCE_NAMES_MAX: usize = 9;
-const GLANCE_BYTES_MAX: usize = 64;
 
 enum Question {
     List(Text),
@@ -51,42 +46,6 @@ fn key_of(hosted: &Hosted) -> Key {
     Key::new(hosted.id, hosted.room.created_unix_s(), ended)
 }
 
-/// The matches that a host leads, with their names side by side. Nearly all that a listing costs is the walk over the
-/// rooms, so the listings that begin together share one. It is out of date once the host has handled anything else.
-pub struct Glance {
-    names: String,
-    /// Each match has its place in `names`, if those are few, short and ASCII. The first to be listed is last.
-    matches: Vec<(Key, Phase, Option<Range<usize>>)>,
-}
-
-impl Glance {
-    fn of<'a>(rooms: impl Iterator<Item = &'a Hosted>) -> Glance {
-        let (mut text, mut matches) = (String::new(), Vec::new());
-        for hosted in rooms {
-            let (names, start) =
-                ([hosted.label.as_str()].into_iter().chain(hosted.room.players()), text.len());
-            let are_plain = names.zip(0..).all(|(name, at)| {
-                let is_plain =
-                    at < GLANCE_NAMES_MAX && name.len() <= GLANCE_BYTES_MAX && name.is_ascii();
-                text.extend(is_plain.then(|| fold(name)));
-                is_plain
-            });
-            matches.push((key_of(hosted), hosted.phase(), are_plain.then_some(start..text.len())));
-        }
-        matches.sort_unstable_by_key(|(key, ..)| std::cmp::Reverse(key.id));
-        Glance { names: text, matches }
-    }
-
-    /// The matches that may hold the text. It may also span two names of one that does not.
-    fn candidates(&self, search: &Text) -> impl Iterator<Item = (Key, Phase)> {
-        let may_fit = |(key, _, place): &&(Key, Phase, Option<Range<usize>>)| {
-            place.clone().is_none_or(|it| search.is_in_folded(&self.names[it]))
-                || search.is_in_id(key.id)
-        };
-        self.matches.iter().filter(may_fit).map(|&(key, phase, _)| (key, phase))
-    }
-}
-
 /// The state of a match's group, if this host leads that.
 fn led_state<'a>(host: &'a Host, key: &Key) -> Option<&'a State> {
     let group = host.replicas.get(key.id.group()).and_then(Replica::active)?;
@@ -95,24 +54,24 @@ fn led_state<'a>(host: &'a Host, key: &Key) -> Option<&'a State> {
 
 impl Host {
     /// Begins to answer `call`, if it is a `List` or a `Search`. Each call of the result takes one short step, and
-    /// the last gives the reply. Calls that begin together may share `glance`, which is empty at first.
-    pub fn scan(
-        &self,
-        call: &Call,
-        glance: &mut Option<Glance>,
-    ) -> Option<impl FnMut(&mut Host) -> Option<Reply> + use<>> {
-        let led = self.replicas.active().filter(|group| group.leader().is_some());
-        let rooms = led.flat_map(|group| group.state.rooms()).map(|(_, hosted)| hosted);
-        let mut unread = Vec::new();
+    /// the last gives the reply.
+    pub fn scan(&self, call: &Call) -> Option<impl FnMut(&mut Host) -> Option<Reply> + use<>> {
+        let led = self.replicas.active().filter_map(|it| Some((it, it.leader()?)));
+        let (mut led, mut unread) = (Vec::from_iter(led), Vec::new());
         let (question, limit) = match *call {
             Call::List { after, ref search, phase, limit } => {
                 let search = Text::new(search);
-                let rooms = glance.get_or_insert_with(|| Glance::of(rooms)).candidates(&search);
-                let rooms = rooms.filter(|it| phase.is_none_or(|phase| it.1 == phase));
-                unread.extend(rooms.map(|it| it.0).filter(|key| Some(key.id) > after));
+                led.sort_unstable_by_key(|(group, _)| group.consensus.group);
+                let rooms =
+                    led.iter().flat_map(|(it, leader)| leader.matches_like(&search, &it.state));
+                let rooms = rooms.filter(|it| phase.is_none_or(|phase| it.phase() == phase));
+                unread.extend(rooms.filter(|it| Some(it.id) > after).map(key_of));
+                // The keys are in the opposite order, which this sort turns round in one pass.
+                unread.sort_by_key(|key| std::cmp::Reverse(key.id));
                 (Question::List(search), limit.min(LIST_MAX))
             }
             Call::Search(ref filter, limit) => {
+                let rooms = led.iter().flat_map(|(group, _)| group.state.rooms()).map(|it| it.1);
                 let rooms = rooms.filter(|it| filter.admits(key_of(it), it.phase().is_over()));
                 unread.extend(rooms.map(key_of));
                 unread.sort_unstable();
@@ -129,7 +88,7 @@ impl Host {
 
     /// Takes all the steps at once, for a driver whose clock stands still meanwhile.
     pub(super) fn scan_whole(&mut self, call: &Call) -> Option<Reply> {
-        let mut step = self.scan(call, &mut None)?;
+        let mut step = self.scan(call)?;
         std::iter::repeat_with(|| step(self)).flatten().next()
     }
 }

@@ -24,6 +24,7 @@ mod identity;
 mod lagging;
 mod late_reports;
 mod lingering;
+mod listings;
 mod live_copies;
 mod loading;
 mod lost_segments;
