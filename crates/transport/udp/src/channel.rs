@@ -19,6 +19,9 @@ use std::time::Duration;
 /// A connection ends when nothing has been received for this long.
 const SILENCE_MAX: Duration = Duration::from_secs(15);
 
+/// A server is silent once nothing has come from it for this long. That is over a period at the usual rate.
+const SILENT_AFTER: Duration = Duration::from_millis(150);
+
 /// How long a closed connection may go on delivering what was written to it.
 const LINGER_MAX: Duration = Duration::from_secs(30);
 
@@ -279,6 +282,7 @@ impl Channel {
         self.path.note_losses(inbound);
         if number > self.newest.0 {
             self.newest = (number, now);
+            self.sender.end_rest(now);
         }
         Losses { inbound, ..Losses::default() }
     }
@@ -501,6 +505,9 @@ impl Channel {
             self.path.redundancy(now, self.side, self.sender.round_trip.least(), self.reads_lean);
         let hurry = is_closing || number <= HURRIED_PACKETS;
         if let Some(plan) = self.sender.plan(now, number, room, redundancy, hurry) {
+            if now >= self.newest.1 + SILENT_AFTER && self.side == Side::Client {
+                self.sender.rest(now);
+            }
             Some(plan)
         } else if is_closing && (self.sender.is_drained() || now >= self.linger_until) {
             self.fail(Closed::Finished);

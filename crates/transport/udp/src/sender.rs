@@ -33,6 +33,10 @@ const DUPLICATED_BURST_MAX: u64 = 4 * PACKET_MAX as u64;
 /// The wait between probes doubles until it reaches this.
 const PROBE_INTERVAL_MAX_NS: u64 = 2_000_000_000;
 
+/// After this many unanswered probes, the next waits this long while nothing at all comes from the other end.
+const PROBES_TO_REST: u32 = 2;
+const REST: Duration = Duration::from_millis(500);
+
 /// After this many unanswered probes the congestion window falls to its minimum, because the path's
 /// capacity is no longer known.
 const PROBES_TO_COLLAPSE: u32 = 3;
@@ -137,6 +141,8 @@ pub struct Sender {
     repair: Option<Box<(Time, Range<u64>)>>,
     probe_at: Time,
     probes: u32,
+    /// Whether the next probe has been put off until the other end is heard.
+    is_resting: bool,
     /// Since when bytes that were sent have waited with no more of the stream acknowledged.
     pub waiting_since: Time,
 }
@@ -171,6 +177,7 @@ impl Sender {
             repair: None,
             probe_at: Time::NEVER,
             probes: 0,
+            is_resting: false,
             waiting_since: Time::NEVER,
         }
     }
@@ -487,6 +494,21 @@ impl Sender {
     /// How many packets would be unacknowledged once packet `number` is sent.
     pub fn packets_ahead(&self, number: u32) -> u32 {
         number - self.arrived
+    }
+
+    /// Puts the next probe off, if the last few found the other end silent. A dead machine's clients would otherwise
+    /// send more to it than to the living.
+    pub fn rest(&mut self, now: Time) {
+        if self.probes >= PROBES_TO_REST && self.probe_at < now + REST {
+            (self.probe_at, self.is_resting) = (now + REST, true);
+        }
+    }
+
+    /// The other end has been heard, so a probe that was put off is due.
+    pub fn end_rest(&mut self, now: Time) {
+        if std::mem::take(&mut self.is_resting) && !self.is_drained() {
+            self.probe_at = now;
+        }
     }
 
     fn arm_probe(&mut self, now: Time, urgent: bool) {

@@ -352,3 +352,17 @@ fn a_lost_retransmission_does_not_cost_a_large_match_another_round_trip() {
         }
     }
 }
+
+#[test]
+fn a_client_sends_a_silent_server_little_and_repeats_itself_as_soon_as_that_is_heard_again() {
+    let mut wire = connected(Path { round_trip: ms(2), ..Path::default() }, 1);
+    wire.wait(ms(100));
+    let before = wire.tally[UP].packets;
+    wire.path.loss = 1.0;
+    wire.player.unsent.extend(b"input");
+    wire.wait(ms(1000));
+    assert!(wire.tally[UP].packets - before <= 5, "{}", wire.tally[UP].packets - before);
+    wire.path.loss = 0.0;
+    wire.edge.unsent.extend(b"turn");
+    assert!(wire.until(ms(5), |wire| wire.edge.received == b"input"));
+}
