@@ -16,6 +16,10 @@ const MARGIN: Duration = Duration::from_millis(140);
 /// congested. Otherwise all its players would ask another edge, which is as busy, for every turn.
 const OVERLOADED_PATIENCE: Duration = Duration::from_millis(600);
 
+/// An edge is given as long for this span after it names a node that has gone down. That node's clients are keeping
+/// every edge busy, and the servers would notice if this one went down too.
+const CROWD_EXPECTED_FOR: Duration = Duration::from_secs(2);
+
 /// An alarm asks only for the turns of this span, because it may be a false one.
 const ALARM_SPAN: Duration = Duration::from_millis(300);
 
@@ -43,6 +47,7 @@ pub(crate) struct Hedge {
     /// Until when the standby forwards inputs.
     active_until: Time,
     stalls: Stalls,
+    crowd_until: Time,
 }
 
 impl Hedge {
@@ -66,6 +71,11 @@ impl Hedge {
     pub fn primary_delivered(&mut self, now: Time, period: Duration, round_trip: Duration) {
         self.stalls.turn_arrived(now, period, round_trip);
         (self.primary_due, self.is_carrying) = (now + period, self.stalls.is_lossy(now));
+    }
+
+    /// The first connection's edge has named a node that has just gone down.
+    pub fn expect_a_crowd(&mut self, now: Time) {
+        self.crowd_until = now + CROWD_EXPECTED_FOR;
     }
 
     pub fn forget_stalls(&mut self) {
@@ -94,8 +104,9 @@ impl Hedge {
 
     /// How much the deadline should be put off, because the first connection seems overloaded.
     pub fn patience(&self) -> Duration {
-        let is_patient = !self.is_carrying && self.stalls.is_overloaded(self.primary_due);
-        if is_patient { OVERLOADED_PATIENCE } else { Duration::ZERO }
+        let is_busy =
+            self.stalls.is_overloaded(self.primary_due) || self.primary_due < self.crowd_until;
+        if is_busy && !self.is_carrying { OVERLOADED_PATIENCE } else { Duration::ZERO }
     }
 
     /// Notes that a `Fetch` is being sent, and returns how many turns it should ask for.

@@ -142,6 +142,9 @@ impl Session {
             }
             ServerMessage::Pings(pings) if welcomed => self.smoothness.pings = pings,
             ServerMessage::Advice { is_congested, down } if welcomed => {
+                if down.iter().any(|node| !self.route.down.contains(node)) {
+                    self.hedge.expect_a_crowd(now);
+                }
                 self.standby.advise(now, &down);
                 (self.route.is_congested, self.route.down) = (is_congested, down);
             }

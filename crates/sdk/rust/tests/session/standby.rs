@@ -96,6 +96,21 @@ fn a_false_alarm_costs_one_message_and_keeps_the_seat() {
 }
 
 #[test]
+fn an_edge_that_has_just_named_a_dead_node_is_given_longer_before_the_standby_is_asked() {
+    let mut rig = with_standby();
+    rig.live(PRIMARY, 10);
+    rig.say(PRIMARY, ServerMessage::Advice { is_congested: false, down: vec![NodeId(7)] });
+    let mut fetches_after_a_late_turn = |calm| {
+        rig.live(PRIMARY, calm);
+        let late = rig.close(&[], &[]);
+        rig.wait(280);
+        rig.deliver(PRIMARY, late);
+        fetches(&rig, 0).len()
+    };
+    assert_eq!([1, 20].map(&mut fetches_after_a_late_turn), [0, 1]);
+}
+
+#[test]
 fn a_congested_edge_is_given_longer_before_the_standby_is_asked_or_takes_the_seat() {
     let mut rig = with_standby();
     rig.live(PRIMARY, 10);
