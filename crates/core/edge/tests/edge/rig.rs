@@ -140,6 +140,8 @@ pub struct Rig {
     pub hold: u64,
     /// When the hosts say that the next turn is due, as they open a feed.
     pub due_in_ms: Option<u16>,
+    /// How many saved turns follow each `Opened`.
+    pub backlog: TurnNumber,
     leader: usize,
     term: u64,
 }
@@ -173,6 +175,7 @@ impl Rig {
             fills_up: Vec::new(),
             hold: 0,
             due_in_ms: None,
+            backlog: 0,
             leader: 0,
             term: 0,
         };
@@ -382,15 +385,9 @@ impl Rig {
                 let head = self.log.len() as u32;
                 let ended =
                     self.log.last().is_some_and(|turn| Turn::parse(turn).unwrap().is_last());
-                ToEdge::Opened {
-                    feed,
-                    spec: self.spec.clone(),
-                    head,
-                    from: head,
-                    ended,
-                    hold: self.hold,
-                    due_in_ms: self.due_in_ms,
-                }
+                let (spec, from) = (self.spec.clone(), head - self.backlog);
+                let (hold, due_in_ms) = (self.hold, self.due_in_ms);
+                ToEdge::Opened { feed, spec, head, from, ended, hold, due_in_ms }
             }
             ToHost::Attach { feed, seat, conn, epoch, .. } => {
                 let epoch = epoch.unwrap_or(Epoch { term: self.term, count: conn });
@@ -438,6 +435,11 @@ impl Rig {
             | ToHost::CheckGroup { .. } => return,
         };
         self.host_says(host, &answer);
+        if let ToEdge::Opened { feed, from, .. } = answer {
+            for bytes in Vec::from(&self.log[from as usize..]) {
+                self.host_says(host, &ToEdge::Turn { feed, bytes: &bytes });
+            }
+        }
         if let (ToEdge::Opened { feed, .. }, Some(seat)) = (answer, self.hosts[host].revoked) {
             self.host_says(host, &ToEdge::Revoked { feed, seat, below: PassGeneration(1) });
         }

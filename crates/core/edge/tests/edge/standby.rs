@@ -77,6 +77,60 @@ fn a_suspicion_pushes_turns_for_a_second_to_the_standbys_that_watch_that_node() 
 }
 
 #[test]
+fn old_turns_are_pushed_together_with_a_new_one_that_is_about_to_come() {
+    for (due_in_ms, writes) in [(0, 1), (80, 2)] {
+        let mut rig = Rig::new();
+        rig.due_in_ms = Some(due_in_ms);
+        rig.save_empty(20);
+        let client = standby(&mut rig, seat(0));
+        rig.says(client, &ClientMessage::Watch { primary: NodeId(8) });
+        rig.clients[client].writes.clear();
+        rig.backlog = 2;
+        rig.host_says(1, &ToEdge::Suspects { node: NodeId(8) });
+        rig.wait_ms(20);
+        rig.play(1);
+        assert_eq!(rig.clients[client].turns(), run(18..21));
+        assert_eq!(rig.clients[client].writes.len(), writes);
+    }
+}
+
+/// Returns a player on a thread whose queue has just been this many slices long.
+fn behind_by(slices: u8) -> (Rig, usize) {
+    let mut rig = Rig::new();
+    let player = rig.player(7, 0);
+    let others = Vec::from_iter((0..slices).map(|at| standby(&mut rig, seat(at))));
+    rig.play(3);
+    rig.save_empty(1);
+    others.iter().for_each(|&it| rig.edge.readable(rig.now, ConnId(it)));
+    for _ in 0..slices {
+        rig.edge.next_task(rig.now, &mut Vec::new());
+        rig.now += std::time::Duration::from_millis(6);
+        assert_eq!(rig.edge.next_task(rig.now, &mut Vec::new()), None);
+    }
+    (rig, player)
+}
+
+#[test]
+fn a_thread_that_is_a_little_behind_holds_only_empty_turns() {
+    let held = |slices, has_input| {
+        let (mut rig, player) = behind_by(slices);
+        let is_held = |seq| {
+            if has_input {
+                rig.save_input(7, seq)
+            } else {
+                rig.save_empty(1)
+            }
+            rig.wait_ms(100);
+            rig.clients[player].turns().last() != Some(&(rig.log.len() as TurnNumber - 1))
+        };
+        [1, 2].map(is_held).contains(&true)
+    };
+    assert_eq!([held(6, false), held(6, true)], [false, false]);
+    assert_eq!([held(14, false), held(14, true)], [true, false]);
+    assert_eq!([held(22, false), held(22, true)], [true, true]);
+}
+
+#[test]
 fn a_player_can_fetch_the_turns_that_a_push_left_out() {
     let mut rig = Rig::new();
     rig.player(7, 0);
