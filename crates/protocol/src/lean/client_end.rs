@@ -49,6 +49,11 @@ impl ClientEnd {
         self.last = Some((turn.number(), turn.link()));
     }
 
+    /// The link to which `rebuild` will chain the next turn.
+    pub fn last_link(&self) -> Option<Link> {
+        self.last.map(|(_, link)| link)
+    }
+
     /// Replaces `out` with the saved turn that a lean one stands for. After an error the connection is of no use.
     pub fn rebuild(&mut self, body: &[u8], out: &mut Vec<u8>) -> Result<(), Malformed> {
         let ((check, mut rest), (last, previous)) = split(body).zip(self.last).ok_or(BAD)?;

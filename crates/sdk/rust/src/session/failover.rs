@@ -68,7 +68,7 @@ impl Session {
             Ordering::Less => {}
         }
         let is_news = turn.number() >= self.head();
-        self.read_turn(now, conn, turn)?;
+        self.read_turn(now, conn, turn, None)?;
         // Another game has taken the seat, and the primary has not said so. Further inputs would take that game's numbers.
         if is_news && self.outbox.foreign_turn == Some(turn.number()) {
             self.reconnect(now);

@@ -167,6 +167,8 @@ pub struct Session {
     standby: Standby,
     hedge: Hedge,
     outbox: Outbox,
+    /// The memory in which lean turns are rebuilt.
+    rebuilt: Vec<u8>,
     playback: Playback,
     jitter: Jitter,
     /// Made by the game's first call of `next_guess`.
@@ -240,6 +242,7 @@ impl Session {
                 .then(|| viewer::Viewer::new(pass.caches, seed).into()),
             smoothness: Default::default(),
             path: None,
+            rebuilt: Vec::new(),
             out: Output::default(),
         };
         #[cfg(feature = "test-hooks")]

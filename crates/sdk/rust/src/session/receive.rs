@@ -29,6 +29,9 @@ const CHAIN_BREAKS_MAX: u8 = 4;
 const DOWNLOAD_PATIENCE: Duration = Duration::from_secs(1);
 const DOWNLOAD_PATIENCE_MAX: Duration = Duration::from_secs(16);
 
+/// The longest buffer of a rebuilt turn that is kept for the next.
+const REBUILT_BYTES_KEPT: usize = 4096;
+
 /// The edge has broken the protocol, so this connection is of no more use.
 pub(super) struct ProtocolViolation;
 
@@ -96,12 +99,17 @@ impl Session {
         conn: ConnId,
         body: &[u8],
     ) -> Result<(), ProtocolViolation> {
-        let mut bytes = Vec::with_capacity(64 + 4 * body.len());
+        let mut bytes = std::mem::take(&mut self.rebuilt);
+        let chained_to = self.out.lean.last_link();
         self.out
             .lean
             .rebuild(body, &mut bytes)
             .inspect_err(|_| self.out.trace(now, || Trace::BadLeanTurn))?;
-        self.read_turn(now, conn, &Turn::parse(&bytes)?)
+        self.read_turn(now, conn, &Turn::parse(&bytes)?, chained_to)?;
+        if bytes.capacity() <= REBUILT_BYTES_KEPT {
+            self.rebuilt = bytes;
+        }
+        Ok(())
     }
 
     fn read_message(
@@ -118,7 +126,7 @@ impl Session {
             ServerMessage::Turn(bytes) if welcomed => {
                 let turn = Turn::parse(bytes)?;
                 self.out.lean.note(&turn);
-                self.read_turn(now, conn, &turn)?
+                self.read_turn(now, conn, &turn, None)?
             }
             ServerMessage::Turn(bytes) if was_standby => {
                 self.read_standby_turn(now, conn, &Turn::parse(bytes)?)?
@@ -332,8 +340,9 @@ impl Session {
         now: Time,
         conn: ConnId,
         turn: &Turn,
+        chained_to: Option<Link>,
     ) -> Result<(), ProtocolViolation> {
-        self.extend_chain(now, turn)?;
+        self.extend_chain(now, turn, chained_to)?;
         if self.route.is_current(conn) {
             self.outbox.primary_delivered(turn.number());
             self.smoothness.is_primary_working = true;
@@ -349,7 +358,13 @@ impl Session {
         Ok(())
     }
 
-    pub(super) fn extend_chain(&mut self, now: Time, turn: &Turn) -> Result<(), ProtocolViolation> {
+    /// `chained_to` is the link from which this client has worked out the turn's own, if it has.
+    pub(super) fn extend_chain(
+        &mut self,
+        now: Time,
+        turn: &Turn,
+        chained_to: Option<Link>,
+    ) -> Result<(), ProtocolViolation> {
         if matches!(self.position, Position::Undecided { .. }) && turn.number() == 0 {
             self.begin_from_seed(now);
         }
@@ -360,7 +375,7 @@ impl Session {
         if repeat {
             return Ok(());
         }
-        if turn.number() > next || !turn.follows(link) {
+        if turn.number() > next || !(chained_to == Some(link) || turn.follows(link)) {
             self.chain_breaks += 1;
             if self.chain_breaks >= CHAIN_BREAKS_MAX {
                 // Once a turn has followed from a snapshot's link, the snapshot is not to blame.

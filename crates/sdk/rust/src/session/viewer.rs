@@ -301,7 +301,7 @@ impl Session {
             *count_max = CHUNK_TURNS_MAX.min(2 * *count_max);
         }
         for turn in frame::each(contents) {
-            self.extend_chain(now, &turn.and_then(Turn::parse).ok()?).ok()?;
+            self.extend_chain(now, &turn.and_then(Turn::parse).ok()?, None).ok()?;
         }
         (self.received_turns() == chunk.end()).then_some(())
     }

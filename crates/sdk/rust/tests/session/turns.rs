@@ -1,7 +1,8 @@
 use crate::rig::{Rig, SEAT};
 use ironfield_client::{Failure, Notice};
 use ironfield_protocol::client::{Action, ServerMessage, Start};
-use ironfield_protocol::turn::{EndReason, Event, Input, TurnWriter};
+use ironfield_protocol::lean::Encoder;
+use ironfield_protocol::turn::{EndReason, Event, Input, Turn, TurnWriter};
 use ironfield_protocol::{Link, frame};
 
 #[test]
@@ -42,6 +43,28 @@ fn a_gap_or_a_split_never_reaches_the_game() {
     }
     assert_eq!(rig.played, [0, 1, 2]);
     assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::BrokenChain { turn: 3 })));
+}
+
+#[test]
+fn a_lean_turn_that_continues_another_history_never_reaches_the_game() {
+    let lean = |rig: &Rig, number: usize| {
+        let mut wire = Vec::new();
+        Encoder::default().put(&Turn::parse(&rig.log[number]).unwrap(), &mut wire);
+        wire
+    };
+    let mut rig = Rig::playing(3);
+    let number = rig.close(&[], &[]);
+    rig.feed(0, &lean(&rig, number));
+    assert_eq!(rig.played, [0, 1, 2, 3]);
+
+    // A repeat is not checked against the chain, but the connection's next lean turn rests on it.
+    rig.log.truncate(3);
+    rig.turn(0, &[(1, b"another history")], &[]);
+    assert!(rig.conns[0].open);
+    let number = rig.close(&[], &[]);
+    rig.feed(0, &lean(&rig, number));
+    assert_eq!(rig.played, [0, 1, 2, 3]);
+    assert!(!rig.conns[0].open);
 }
 
 #[test]
