@@ -29,6 +29,8 @@ mod pass;
 pub mod replay;
 mod result;
 mod seat_set;
+#[doc(hidden)]
+pub mod short_bytes;
 pub mod signal;
 pub mod smoothness;
 mod spec;

@@ -7,6 +7,7 @@ use super::item::{Item, Payload};
 use crate::client::Action;
 use crate::frame::Malformed;
 use crate::limits::{INPUT_BYTES_MAX, TURN_BYTES_MAX};
+use crate::short_bytes::InputBytes;
 use crate::turn::{self, Input, Turn, TurnWriter};
 use crate::{InputSeq, Link, Seat, TurnNumber};
 use std::collections::VecDeque;
@@ -23,7 +24,7 @@ pub struct ClientEnd {
     /// For each seat that has had an input, its last one's number and its last payloads.
     senders: Vec<Option<(InputSeq, History)>>,
     /// The inputs that were sent on the connection, until it brings them or a later one.
-    sent: VecDeque<(InputSeq, Box<[u8]>)>,
+    sent: VecDeque<(InputSeq, InputBytes)>,
     edges_reader: ActionReader,
 }
 

@@ -9,6 +9,7 @@ use crate::trace::Trace;
 use crate::{Notice, SendError};
 use ironfield_protocol::client::{Action, Aside, ClientMessage, NO_DATE, Refusal, SnapshotClaim};
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS, WINDOW_REPORTS};
+use ironfield_protocol::short_bytes::InputBytes;
 use ironfield_protocol::turn::Input;
 use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};
 use std::collections::VecDeque;
@@ -23,7 +24,7 @@ const RETRY_REFUSED: Duration = Duration::from_millis(200);
 
 struct Pending {
     seq: InputSeq,
-    payload: Box<[u8]>,
+    payload: InputBytes,
     not_before: TurnNumber,
     /// Whether the copy that was sent on the current connection was refused.
     refused: bool,
@@ -266,7 +267,7 @@ impl Outbox {
             let was_sent = first_turn.is_some_and(|it| it <= turn);
             is_own = was_sent && seq == landed.seq && *payload == *landed.payload;
             if is_own {
-                out.trace(now, || Trace::Acked { seq, payload: payload.into() });
+                out.trace(now, || Trace::Acked { seq, payload: payload.to_vec() });
                 out.notify(Notice::InputSaved { seq });
             } else {
                 out.notify(Notice::InputLost { seq });

@@ -1,5 +1,6 @@
 //! The requests through which the SDK drives a game.
 
+use ironfield_protocol::short_bytes::ShortBytes;
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::{MatchSpec, TurnNumber};
 
@@ -37,25 +38,14 @@ pub enum Request {
 
 /// A turn that a majority of the room's replicas has on disk.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SavedTurn(Bytes);
+pub struct SavedTurn(ShortBytes<SHORT_TURN_BYTES>);
 
 /// Most turns are no longer than this, and so need no allocation.
 const SHORT_TURN_BYTES: usize = 94;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-enum Bytes {
-    Short { len: u8, padded: [u8; SHORT_TURN_BYTES] },
-    Long(Box<[u8]>),
-}
-
 impl SavedTurn {
     pub(crate) fn new(turn: &Turn) -> SavedTurn {
-        let (bytes, mut padded) = (turn.bytes(), [0; SHORT_TURN_BYTES]);
-        let Some(start) = padded.get_mut(..bytes.len()) else {
-            return SavedTurn(Bytes::Long(bytes.into()));
-        };
-        start.copy_from_slice(bytes);
-        SavedTurn(Bytes::Short { len: bytes.len() as u8, padded })
+        SavedTurn(turn.bytes().into())
     }
 
     /// The turn's number, inputs and events.
@@ -65,9 +55,6 @@ impl SavedTurn {
 
     /// The turn's encoded bytes, which are the same for every client.
     pub fn bytes(&self) -> &[u8] {
-        match &self.0 {
-            Bytes::Short { len, padded } => &padded[..usize::from(*len)],
-            Bytes::Long(bytes) => bytes,
-        }
+        &self.0
     }
 }
