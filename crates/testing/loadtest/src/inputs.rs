@@ -6,6 +6,8 @@ use anyhow::{Context, ensure};
 use fastrand::Rng;
 use ironfield_demo_game::Script;
 use ironfield_protocol::limits::INPUT_BYTES_MAX;
+use ironfield_protocol::short_bytes::InputBytes;
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -32,10 +34,15 @@ pub enum Payload {
 }
 
 impl Payload {
-    pub fn bytes(&self, script: &mut Script) -> Vec<u8> {
+    pub fn bytes(&self, script: &mut Script) -> InputBytes {
+        thread_local!(static ORDER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
         match self {
-            Payload::Sized(size) => script.order(*size),
-            Payload::Recorded(bytes) => bytes.to_vec(),
+            Payload::Sized(size) => ORDER.with_borrow_mut(|order| {
+                order.clear();
+                script.write_order(*size, order);
+                order[..].into()
+            }),
+            Payload::Recorded(bytes) => bytes[..].into(),
         }
     }
 }
