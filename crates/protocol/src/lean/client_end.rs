@@ -6,10 +6,11 @@ use super::history::History;
 use super::item::{Item, Payload};
 use crate::client::Action;
 use crate::frame::Malformed;
-use crate::limits::{INPUT_BYTES_MAX, TURN_BYTES_MAX};
+use crate::limits::{INPUT_BYTES_MAX, SMALL_MATCH_SEATS, TURN_BYTES_MAX};
 use crate::short_bytes::InputBytes;
 use crate::turn::{self, Input, Turn, TurnWriter};
 use crate::{InputSeq, Link, Seat, TurnNumber};
+use ironfield_prefetch as prefetch;
 use std::collections::VecDeque;
 
 const BAD: Malformed = Malformed::BadMessage;
@@ -32,6 +33,15 @@ impl ClientEnd {
     /// Begins a connection that has been given this seat, or none.
     pub fn new(seat: Option<Seat>) -> ClientEnd {
         ClientEnd { seat, ..ClientEnd::default() }
+    }
+
+    /// Starts to load what the next turn will use, or the next input if it `may_send`.
+    pub fn prefetch(&self, may_send: bool) {
+        if may_send {
+            return prefetch::end_of_ring(self.sent.as_slices());
+        }
+        prefetch::value(&self.senders[..self.senders.len().min(SMALL_MATCH_SEATS.into())]);
+        self.sent.front().into_iter().for_each(prefetch::value);
     }
 
     /// Appends the frame of an action.

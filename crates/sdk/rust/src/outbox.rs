@@ -147,6 +147,7 @@ impl Outbox {
 
     #[cfg(feature = "test-hooks")]
     pub fn prefetch(&self) {
+        self.inputs.front().into_iter().for_each(ironfield_prefetch::value);
         ironfield_prefetch::end_of_ring(self.inputs.as_slices());
         ironfield_prefetch::end_of_ring(self.saved_ahead.as_slices());
         ironfield_prefetch::end_of_ring(self.reports.as_slices());

@@ -27,7 +27,11 @@ impl Session {
     /// Starts to load the queues that the next turn will use, and those of inputs if one is on its
     /// way or `may_send`.
     pub fn prefetch(&self, may_send: bool) {
+        self.out.lean.prefetch(may_send);
         self.playback.prefetch();
+        if !may_send {
+            prefetch::room_after(&self.rebuilt[..0]);
+        }
         if may_send || self.outbox.inputs_waiting() > 0 {
             self.outbox.prefetch();
             prefetch::end_of_ring(self.out.effects.as_slices());
