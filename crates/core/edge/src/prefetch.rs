@@ -1,11 +1,13 @@
 //! Loads the memory of the next few tasks or turns at once, before the first of them begins.
 
 use crate::client::conn::{Client, Conn, ConnState, Role};
+use crate::feed::Feed;
 use crate::overload::scheduler::Work;
 use crate::{ConnId, Edge};
 use ironfield_prefetch::{self as prefetch, Depth, GROUP};
+use ironfield_protocol::turn::{Item, take_item};
 use ironfield_protocol::upstream::ToEdge;
-use ironfield_protocol::{NodeId, frame};
+use ironfield_protocol::{Link, NodeId, Seat, TurnNumber, frame};
 
 /// A task that will probably be given out soon.
 #[derive(Clone, Copy)]
@@ -19,6 +21,16 @@ impl Upcoming {
         let (Upcoming::Read(conn) | Upcoming::Write(conn)) = self;
         conn
     }
+}
+
+/// Few turns of a small match have more inputs.
+type Senders = [Option<Seat>; 5];
+
+/// What a host's frame brings for its feed.
+#[derive(Clone, Copy)]
+enum Subject {
+    Turn(Senders),
+    Receipt(Seat),
 }
 
 impl Edge {
@@ -42,31 +54,56 @@ impl Edge {
     pub fn prefetch_for_frames(&self, host: NodeId, bodies: &[&[u8]; GROUP]) {
         let Some(upstream) = self.upstreams.get(&host) else { return };
         let subject = |body| match frame::decode(body) {
-            Ok(ToEdge::Turn { feed, .. }) => Some((feed, None)),
-            Ok(ToEdge::Receipt { feed, seat, .. }) => Some((feed, Some(seat))),
+            Ok(ToEdge::Turn { feed, bytes }) => Some((feed, Subject::Turn(first_senders(bytes)))),
+            Ok(ToEdge::Receipt { feed, seat, .. }) => Some((feed, Subject::Receipt(seat))),
             _ => None,
         };
         let subjects = upstream.format.scope(|| bodies.map(subject));
         let subjects =
-            subjects.map(|it| it.and_then(|(id, seat)| Some((self.feeds.of_id(id)?, seat))));
+            subjects.map(|it| it.and_then(|(id, subject)| Some((self.feeds.of_id(id)?, subject))));
         let subjects = subjects.iter().flatten();
         subjects.clone().for_each(|&(key, _)| prefetch::value(&self.feeds[key]));
-        prefetch::group(subjects, |&(key, seat), depth| match (seat, depth) {
-            (None, Depth::Entry) => {
-                self.feeds[key].ring.prefetch();
-                self.feeds[key].lean.prefetch();
-                self.scheduler.prefetch_for_fan_out(key);
-            }
-            (None, Depth::Child) => {
-                self.feeds[key].players().for_each(|id| self.conns.prefetch_settled(id))
-            }
-            (None, Depth::Grandchild) => {}
-            (Some(seat), _) => {
-                if let Some(id) = self.feeds[key].player(seat) {
-                    self.prefetch(Upcoming::Read(id), depth);
+        prefetch::group(subjects, |&(key, subject), depth| {
+            let feed = &self.feeds[key];
+            match subject {
+                Subject::Turn(senders) => {
+                    if depth == Depth::Entry {
+                        feed.ring.prefetch();
+                        feed.lean.prefetch();
+                        self.scheduler.prefetch_for_fan_out(key);
+                    } else if depth == Depth::Child {
+                        feed.players().for_each(|id| self.conns.prefetch_settled(id));
+                    }
+                    senders
+                        .into_iter()
+                        .flatten()
+                        .for_each(|seat| self.prefetch_sender(feed, seat, depth));
                 }
+                Subject::Receipt(seat) => feed
+                    .player(seat)
+                    .into_iter()
+                    .for_each(|id| self.prefetch(Upcoming::Read(id), depth)),
             }
         });
+    }
+
+    /// Starts to load what it takes to make this seat's input lean.
+    fn prefetch_sender(&self, feed: &Feed, seat: Seat, depth: Depth) {
+        feed.lean.prefetch_sender(seat, depth);
+        match (feed.player(seat).and_then(|id| self.conns.entry(id)), depth) {
+            (Some(entry), Depth::Entry) => prefetch::value(entry),
+            (
+                Some(Some(Conn {
+                    state: ConnState::Admitted(Client { role: Role::Player(player), .. }),
+                    ..
+                })),
+                _,
+            ) => match depth {
+                Depth::Child => prefetch::value(&player.unsaved),
+                _ => player.unsaved.prefetch_oldest(),
+            },
+            _ => {}
+        }
     }
 
     /// Starts to load what the edge will need for one task.
@@ -89,4 +126,14 @@ impl Edge {
             }
         }
     }
+}
+
+/// The seats of a turn's first inputs. The turn has not been checked yet.
+fn first_senders(turn: &[u8]) -> Senders {
+    let mut turn = &turn[..turn.len().saturating_sub(size_of::<Link>())];
+    frame::take_value::<TurnNumber>(&mut turn).ok();
+    std::array::from_fn(|_| match (!turn.is_empty()).then(|| take_item(&mut turn)) {
+        Some(Ok(Item::Input(input))) => Some(input.seat),
+        _ => None,
+    })
 }

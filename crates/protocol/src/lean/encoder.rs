@@ -6,6 +6,7 @@ use super::item::{Item, Payload};
 use super::packer::Packer;
 use crate::turn::{self, Input, Turn};
 use crate::{InputSeq, Seat, TurnNumber, frame};
+use ironfield_prefetch::Depth;
 
 /// A shorter payload has too little to gain from packing.
 const PACKED_FROM_BYTES: usize = 8;
@@ -60,6 +61,17 @@ impl Encoder {
             }
         });
         needs_from
+    }
+
+    /// Starts to load what an input of this seat will use. The depth counts from the list of seats.
+    pub fn prefetch(&self, seat: Seat, depth: Depth) {
+        match (self.senders.get(seat.index()), depth) {
+            (Some(slot), Depth::Entry) => ironfield_prefetch::value(slot),
+            (Some(Some(sender)), Depth::Child) => {
+                ironfield_prefetch::value(sender.history.window())
+            }
+            _ => {}
+        }
     }
 
     /// Notes an input. If its number goes without saying, returns its payload and the first turn that both rest on.

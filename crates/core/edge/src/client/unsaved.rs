@@ -90,6 +90,12 @@ impl Unsaved {
         prefetch::end_of_ring(self.reports.as_slices());
     }
 
+    /// Starts to load what `holds` reads first.
+    pub fn prefetch_oldest(&self) {
+        self.inputs.front().into_iter().for_each(prefetch::value);
+        prefetch::start_of(&self.payloads[..], self.payloads.len().min(128));
+    }
+
     /// Whether it has a whole window of reports. The player is then left unread.
     pub fn is_full(&self) -> bool {
         self.reports.len() >= WINDOW_REPORTS
