@@ -75,13 +75,14 @@ impl Clients {
                 self.write(now, id, rest, false, edge);
             }
         }
-        for group in writes.chunks(prefetch::GROUP) {
-            prefetch::group(group.iter(), |it, depth| {
+        // Each write is a system call, during which the next ones' sessions arrive. A slot cannot be asked for
+        // without waiting for it, so those are all read together first.
+        writes.iter().for_each(|it| self.prefetch(Upcoming::Write(it.conn), Depth::Entry));
+        for (at, write) in writes.iter().enumerate() {
+            prefetch::ahead(&writes, at, |it, depth| {
                 self.prefetch(Upcoming::Write(it.conn), depth)
             });
-            for write in group {
-                self.write(now, write.conn, &out[write.bytes.clone()], false, edge);
-            }
+            self.write(now, write.conn, &out[write.bytes.clone()], false, edge);
         }
         self.live.writes = writes;
     }
