@@ -60,6 +60,6 @@ These were counted in a network namespace of their own, with 2,000 matches. Play
 ## Wrong guesses
 
 - **That the accounting added after 0.4 costs something.** The filter of `thinning.rs` is attached only in overload, and `sheddable.rs` reads the clock for each pass or batch, not for each packet.
-  A replica thread asks for its processor time about 2,000 times a second. None of it shows in a profile, so none was removed.
+  A replica thread asks for its processor time about 900 times a second, which is about 0.2% of it. All reads of the clock are 0.3% of an edge. So none was removed.
 - **That what hid an edge's waits would hide a bot's.** An edge asks for a dozen lines before each call, and a bot for about ninety. The processor seems to drop most of those, as [it did in groups](cold-clients.md).
 - **That a function's share of a profile is what removing it gains.** The allocator had 5.6% of the bots in one profile. Much of such waiting only moves to whoever touches the memory next.
