@@ -75,11 +75,15 @@ pub const UPSTREAM_FRAME_MAX: usize = 1024 * 1024;
 #[cfg(feature = "internal")]
 const INPUTS_PER_PACKET: u32 = 47;
 
+/// A player's inputs, acknowledgements and pings do not slow down with its match, and cost about this many turns a second.
+#[cfg(feature = "internal")]
+const PACKETS_PER_S_MIN: u32 = 6;
+
 /// How many packets a second each player of a match is taken to need. A turn holds an input from
 /// every seat, so a match's bytes grow with the square of its seats.
 #[cfg(feature = "internal")]
 pub fn packets_per_s(seats: u8, turn_hz: u8) -> u32 {
-    u32::from(turn_hz) * u32::from(seats).div_ceil(INPUTS_PER_PACKET)
+    (u32::from(turn_hz) * u32::from(seats).div_ceil(INPUTS_PER_PACKET)).max(PACKETS_PER_S_MIN)
 }
 
 /// The same for a spectator in a crowd, whose turns are sent in batches, at most ten times a second.

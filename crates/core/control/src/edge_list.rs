@@ -8,7 +8,7 @@
 mod tests;
 
 use ironfield_core_membership::member::Member;
-use ironfield_protocol::{EdgeAddress, EdgeOrder, NodeId, keep_neighbours_apart};
+use ironfield_protocol::{EdgeAddress, EdgeOrder, NodeId, NodeInfo, keep_neighbours_apart};
 
 /// A client gives up long before it has tried this many of its transport.
 const EDGES_MAX: usize = 48;
@@ -42,6 +42,14 @@ pub fn edges(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -> Ve
     list.iter().map(|member| member.info.edge.clone()).collect()
 }
 
+/// Whether `node` is on a machine that none of the hosts in `cell` is on.
+pub(crate) fn is_dedicated_gateway<'a>(
+    node: &NodeInfo,
+    mut cell: impl Iterator<Item = &'a NodeInfo>,
+) -> bool {
+    cell.all(|it| it.peer_address.is_none() || it.machine != node.machine)
+}
+
 fn by_preference(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -> Vec<&Member> {
     let hosts = || members.iter().map(|it| &it.info).filter(|node| node.peer_address.is_some());
     let leaders_machine = hosts().find(|host| Some(host.id) == leader).map(|host| &host.machine);
@@ -54,7 +62,7 @@ fn by_preference(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -
     edges.sort_by_cached_key(|member| match member {
         _ if !member.status.serving => Preference::NotServing,
         _ if member.status.shunned => Preference::Shunned,
-        _ if hosts().all(|it| it.machine != member.info.machine) => Preference::DedicatedGateway,
+        _ if is_dedicated_gateway(&member.info, hosts()) => Preference::DedicatedGateway,
         _ if Some(member.info.id) == nearest => Preference::NearestToLeader,
         _ if is_beside_leader(member) => Preference::RestOfLeadersMachine,
         _ => Preference::OtherMachine,

@@ -35,6 +35,9 @@ pub struct Load {
     /// How many spectators have begun to watch there since it started.
     #[serde(default, with = "OptionalSince::<2>")]
     pub spectators_arrived: u64,
+    /// The limit that it keeps for its cell's seats' turns a second, if it is a host and the cell is not idle.
+    #[serde(default, with = "OptionalSince::<5>")]
+    pub seat_turns_max: Option<u64>,
 }
 
 /// The most that one node takes.

@@ -116,6 +116,7 @@ fn rpcs() -> Vec<Route> {
         route::<cell::admission::Release>(),
         route::<admin::versions::ReadVersion>(),
         route::<cell::admission::Reserve>(),
+        route::<cell::admission::Hold>(),
         route::<cell::admission::RenewBlock>(),
         route::<admin::acceptance::AcceptGaps>(),
         route::<admin::acceptance::ListGaps>(),

@@ -4,23 +4,30 @@
 use crate::monitor::{CellMonitor, OwnBlock};
 use crate::telemetry::starvation::edges_waiting;
 use crate::telemetry::usage::processor_time;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, maybe_done};
 use ironfield_core_control::admission::blocks::{Grant, RENEW_EVERY, Renewal};
 use ironfield_core_control::admission::capacity::Capacity;
 use ironfield_core_control::admission::demand::{Demand, RequestId, Watched};
 use ironfield_core_control::admission::effort::Reading;
-use ironfield_protocol::CellId;
+use ironfield_core_control::admission::limit;
+use ironfield_core_control::admission::reservations::HOLD_EVERY;
 use ironfield_protocol::api::{CellLoad, ProblemCode};
 use ironfield_protocol::format::Format;
+use ironfield_protocol::{CellId, NodeInfo};
 use ironfield_server_membership::{Load, NodeLimits, NodeLoad};
 use ironfield_server_rpc::{Error, Result, Rpc};
 use metrics::gauge;
 use serde::{Deserialize, Serialize};
+use std::convert::Infallible;
+use std::pin::pin;
 use std::time::Duration;
 
-/// How long a host waits for the coordinator before it decides alone. It is short, because
+/// How long a host waits for the coordinator before it sees what it may decide alone. It is short, because
 /// spectators must still get their passes promptly just after the coordinator has died.
 const COORDINATOR_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// A match waits this long for a coordinator, which is time for one to die and for the next to become sure of the room.
+const WAIT_MAX: Duration = Duration::from_secs(8);
 
 /// How long a refusal waits for a cell to give back the room that its request had taken.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -44,22 +51,36 @@ impl Rpc for Reserve {
         if node.admits_all {
             return Ok(());
         }
-        let forwarded = Reserve { is_forwarded: true, ..self };
-        if !self.is_forwarded
-            && let Some(decision) = node.ask_coordinator(&forwarded).await
+        let cell = node.info.cell;
+        tokio::time::timeout(WAIT_MAX, node.decide(&self)).await.unwrap_or_else(|_| {
+            Err(Error::overloaded(format_args!(
+                "cell {cell} cannot tell at present how much room it has"
+            )))
+        })
+    }
+}
+
+/// Has a cell go on counting a match that it has admitted, and that is slow to be made.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Hold {
+    demand: Demand,
+    is_forwarded: bool,
+}
+
+impl Rpc for Hold {
+    const NAME: &str = "hold";
+    const SINCE: Format = Format(5);
+    type Server = CellMonitor;
+    type Response = ();
+
+    async fn handle(self, node: &CellMonitor) -> Result<()> {
+        let forwarded = Hold { is_forwarded: true, ..self };
+        if !node.admits_all
+            && (self.is_forwarded || node.ask_coordinator(&forwarded).await.is_none())
         {
-            return decision;
+            node.reservations.lock().unwrap().hold(node.now(), self.demand);
         }
-        let Some(capacity) = node.capacity_to_admit() else { return Ok(()) };
-        let mut reservations = node.reservations.lock().unwrap();
-        reservations
-            .reserve(node.now(), &capacity, self.demand, self.watched, self.request)
-            .map_err(|shortage| {
-                Error::overloaded(format_args!(
-                    "cell {} has no room for {shortage}",
-                    node.info.cell
-                ))
-            })
+        Ok(())
     }
 }
 
@@ -81,7 +102,8 @@ impl Rpc for RenewBlock {
             return Ok(true);
         }
         let (is_final, forwarded) = (self.is_forwarded, RenewBlock { is_forwarded: true, ..self });
-        if !is_final && let Some(decision) = node.ask_coordinator(&forwarded).await {
+        let asked = tokio::time::timeout(COORDINATOR_TIMEOUT, node.ask_coordinator(&forwarded));
+        if !is_final && let Ok(Some(decision)) = asked.await {
             return decision;
         }
         let Some(capacity) = node.capacity_to_admit() else { return Ok(false) };
@@ -116,27 +138,71 @@ impl Rpc for Release {
 }
 
 impl CellMonitor {
-    /// The coordinator's decision, unless this host is the coordinator or must decide alone.
+    fn coordinator(&self) -> Option<NodeInfo> {
+        let mut members = self.membership.members(self.own_status()).into_iter();
+        members.find(|it| it.status.serving && it.info.peer_address.is_some()).map(|it| it.info)
+    }
+
+    /// The coordinator's decision, unless this host is the coordinator or cannot reach it.
     async fn ask_coordinator<R: Rpc>(&self, request: &R) -> Option<Result<R::Response>> {
-        let members = self.membership.members(self.own_status());
-        let coordinator =
-            members.iter().find(|it| it.status.serving && it.info.peer_address.is_some());
-        let target = self.target(&coordinator.filter(|it| !self.is_me(&it.info))?.info).ok()?;
-        match tokio::time::timeout(COORDINATOR_TIMEOUT, self.call_at(&target, request))
-            .await
-            .ok()?
-        {
+        let target = self.target(&self.coordinator().filter(|it| !self.is_me(it))?).ok()?;
+        match self.call_at(&target, request).await {
             Err(error) if error.code() != ProblemCode::Overloaded => None,
             decision => Some(decision),
         }
     }
 
+    /// Waits until the coordinator has decided, or this host can.
+    async fn decide(&self, request: &Reserve) -> Result<()> {
+        let forwarded = Reserve { is_forwarded: true, ..*request };
+        loop {
+            let mut asked = pin!(maybe_done(async {
+                if request.is_forwarded { None } else { self.ask_coordinator(&forwarded).await }
+            }));
+            tokio::time::timeout(COORDINATOR_TIMEOUT, &mut asked).await.ok();
+            let prompt = asked.as_mut().output_mut().cloned().flatten();
+            if let Some(decision) = prompt.or_else(|| self.decide_here(request)) {
+                return decision;
+            }
+            asked.as_mut().await;
+            if let Some(decision) = asked.take_output().flatten() {
+                return decision;
+            }
+            tokio::time::sleep(COORDINATOR_TIMEOUT).await;
+        }
+    }
+
+    /// This host's own decision, unless it must wait for a coordinator's.
+    fn decide_here(&self, request: &Reserve) -> Option<Result<()>> {
+        let Some(capacity) = self.capacity_to_admit() else { return Some(Ok(())) };
+        let (now, mut reservations) = (self.now(), self.reservations.lock().unwrap());
+        if reservations.must_wait(now, &capacity, request.demand) {
+            return None;
+        }
+        let decision =
+            reservations.reserve(now, &capacity, request.demand, request.watched, request.request);
+        Some(decision.map_err(|shortage| {
+            Error::overloaded(format_args!("cell {} has no room for {shortage}", self.info.cell))
+        }))
+    }
+
     /// The cell's capacity, or `None` if that is not known yet.
     fn capacity_to_admit(&self) -> Option<Capacity> {
+        if !self.coordinator().is_some_and(|it| self.is_me(&it)) {
+            self.reservations.lock().unwrap().note_deferring(self.now());
+        }
         let nodes = self.cell_loads();
         let mut capacity = Capacity::of(&nodes)?;
-        self.ratchet.lock().unwrap().apply(self.now(), &nodes, &mut capacity.headroom);
+        self.limit.lock().unwrap().apply(self.now(), &nodes, &mut capacity);
         Some(capacity)
+    }
+
+    /// Follows the cell's load, since any host may be the next coordinator. Never returns.
+    pub(crate) async fn keep_limit(&self) {
+        loop {
+            self.capacity_to_admit();
+            tokio::time::sleep(limit::STEP).await;
+        }
     }
 
     /// Reports the passes that were issued from this node's block, and renews it, while spectators keep coming.
@@ -169,13 +235,20 @@ impl CellMonitor {
         tokio::time::timeout(RELEASE_TIMEOUT, self.call_cell(cell, &release)).await.ok();
     }
 
-    /// Sets room aside in `cell`, or fails with `overloaded`. A cell that cannot be asked admits
-    /// it.
+    /// Sets room aside in `cell`. It fails with `overloaded` if there is none, and otherwise if the cell cannot be asked.
     pub async fn admit(&self, cell: CellId, demand: Demand, request: RequestId) -> Result<()> {
         self.reserve(cell, Reserve { demand, watched: None, request, is_forwarded: false }).await
     }
 
-    /// The same for spectators.
+    /// Keeps the room that `cell` has just set aside from lapsing, until this is dropped.
+    pub async fn keep_holding(&self, cell: CellId, demand: Demand) -> Infallible {
+        loop {
+            tokio::time::sleep(HOLD_EVERY).await;
+            self.call_cell(cell, &Hold { demand, is_forwarded: false }).await.ok();
+        }
+    }
+
+    /// Sets room aside for spectators, or fails with `overloaded`. A cell that cannot be asked admits them.
     pub async fn admit_spectators(
         &self,
         cell: CellId,
@@ -189,19 +262,20 @@ impl CellMonitor {
             return Ok(());
         }
         let (demand, watched) = (Demand::Spectators(count), Some(watched));
-        self.reserve(cell, Reserve { demand, watched, request, is_forwarded: false }).await
+        match self.reserve(cell, Reserve { demand, watched, request, is_forwarded: false }).await {
+            Err(error) if error.code() == ProblemCode::Overloaded => Err(error),
+            _ => Ok(()),
+        }
     }
 
     async fn reserve(&self, cell: CellId, reserve: Reserve) -> Result<()> {
-        let demand = reserve.demand;
-        match self.call_cell(cell, &reserve).await {
-            Err(error) if error.code() == ProblemCode::Overloaded => {
-                metrics::counter!("ironfield_admission_refusals_total", "kind" => demand.kind())
+        self.call_cell(cell, &reserve).await.inspect_err(|error| {
+            if error.code() == ProblemCode::Overloaded {
+                let kind = reserve.demand.kind();
+                metrics::counter!("ironfield_admission_refusals_total", "kind" => kind)
                     .increment(1);
-                Err(error)
             }
-            _ => Ok(()),
-        }
+        })
     }
 
     /// What this node carries at present, for its gossip.
@@ -245,6 +319,7 @@ impl CellMonitor {
             socket_clients: edge.socket_clients as u64,
             spectator_packets: edge.spectator_packets as u64,
             spectators_arrived: edge.spectators_arrived,
+            seat_turns_max: core.and(self.limit.lock().unwrap().kept()),
             groups,
         }
     }
@@ -254,7 +329,7 @@ impl CellMonitor {
     }
 
     pub(crate) fn cell_load(&self) -> Option<CellLoad> {
-        let capacity = Capacity::of(&self.cell_loads())?;
+        let capacity = self.capacity_to_admit()?;
         Some(capacity.load(self.reservations.lock().unwrap().promised(self.now(), &capacity)))
     }
 

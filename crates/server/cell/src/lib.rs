@@ -25,6 +25,7 @@ pub fn start(cell: &Arc<CellMonitor>, replace_after: Duration) {
     spawn(cell, async |node| node.keep_renewing_block().await);
     spawn(cell, async |node| node.keep_asking_older_cells().await);
     if cell.host.is_some() {
+        spawn(cell, async |node| node.keep_limit().await);
         spawn(cell, async |node| node.keep_announcing_cell().await);
         spawn(cell, async move |node| node.keep_removing_dead_gateways(replace_after).await);
     }

@@ -4,7 +4,7 @@ use crate::cores::CoreShare;
 use crate::telemetry::recorder::Metrics;
 use ironfield_core_control::admission::blocks::Block;
 use ironfield_core_control::admission::effort::EffortMeter;
-use ironfield_core_control::admission::headroom::Ratchet;
+use ironfield_core_control::admission::limit::Limit;
 use ironfield_core_control::admission::reservations::Reservations;
 use ironfield_core_control::health::keys::Digests;
 use ironfield_protocol::CellId;
@@ -29,7 +29,7 @@ pub struct CellMonitor {
     pub(crate) admits_all: bool,
     pub(crate) cores: CoreShare,
     pub(crate) effort: Mutex<EffortMeter>,
-    pub(crate) ratchet: Mutex<Ratchet>,
+    pub(crate) limit: Mutex<Limit>,
     pub(crate) own_block: OwnBlock,
 }
 
@@ -52,7 +52,7 @@ impl CellMonitor {
             stores_keys: Default::default(),
             reservations: Default::default(),
             effort: Default::default(),
-            ratchet: Default::default(),
+            limit: Default::default(),
             own_block: Default::default(),
         }
     }

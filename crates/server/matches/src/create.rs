@@ -11,13 +11,13 @@ use crate::saves::rpcs::EnsureUpgraded;
 use crate::seed::Seed;
 use crate::status::Inspect;
 use disk_room::Checks;
-use futures_util::future::join_all;
+use futures_util::future::{BoxFuture, join_all, pending};
 use ironfield_core_control::admission::demand::{Demand, RequestId};
 use ironfield_core_host::{
     Call, CellState, Creation, KnownCell, LABEL_BYTES_MAX, NewMatch, Recipient, Refusal, Reply,
     Step,
 };
-use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase};
+use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase, ProblemCode};
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, PassGeneration, Seat, SeatSet, frame};
 use ironfield_server_membership::{Stage, View};
@@ -25,6 +25,7 @@ use ironfield_server_rpc::leader::{AtCore, AtLeader, CoreResult, status_in, unex
 use ironfield_server_rpc::{Error, Result, Rpc};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::time::Duration;
 
 /// What becomes of a match's loading once it has its recorded turns.
@@ -114,7 +115,8 @@ impl Matches {
         let near = region_for(&wanted, &view, &known);
         let demand = Demand::Match { seats: wanted.spec.seats, turn_hz: wanted.spec.turn_hz };
 
-        let mut admission = Admission { demand, decided: BTreeMap::new() };
+        let mut admission =
+            Admission { demand, decided: BTreeMap::new(), holding: Box::pin(pending()) };
         let (mut creation, mut step) = Creation::begin(wanted, &known, near, self.now(), &mut rng);
         // The cause of the latest refusal, if it did not come from a core. It tells a caller more.
         let mut failure = None;
@@ -148,8 +150,10 @@ impl Matches {
             if call == Call::Allocate
                 && let Err(no_room) = admission.in_cell(self, cells[0]).await
             {
+                let refusal =
+                    if is_decision(&no_room) { Refusal::Full } else { Refusal::Unavailable };
                 failure = Some(no_room);
-                step = creation.on_answer(Err(Refusal::Full), self.now());
+                step = creation.on_answer(Err(refusal), self.now());
                 continue;
             }
             if matches!(call, Call::Clear(..))
@@ -159,7 +163,11 @@ impl Matches {
                 continue;
             }
             let request = Deliver { to, call };
-            let answers = join_all(cells.iter().map(|&cell| self.deliver(cell, &request))).await;
+            let answers = tokio::select! {
+                biased;
+                answers = join_all(cells.iter().map(|&cell| self.deliver(cell, &request))) => answers,
+                never = &mut admission.holding => match never {},
+            };
             failure = answers.iter().find_map(|answer| match answer {
                 Ok(Ok(Reply::UnlistedCells(cells))) => cells.first().map(|&it| unknown_home(it)),
                 answer => answer.as_ref().err().cloned(),
@@ -216,7 +224,7 @@ impl Matches {
         // A node on the way to the leader speaks an older format, so the leader cannot have had the call.
         if let (Call::Create { spec, .. }, Err(why)) = (&request.call, &answer)
             && spec.build.is_some()
-            && why.code() == ironfield_protocol::api::ProblemCode::Conflict
+            && why.code() == ProblemCode::Conflict
         {
             return Ok(Err(Refusal::NoEffect(format!(
                 "no match can name a `build` until this node and every node of cell {cell} are upgraded"
@@ -291,15 +299,16 @@ fn no_key_group(cell: CellId, why: &Error) -> Error {
     ))
 }
 
-/// The admission of one new match. Each cell is asked once, however often allocation is retried.
-struct Admission {
+/// The admission of one new match. Each cell decides once, however often allocation is retried.
+struct Admission<'a> {
     demand: Demand,
-
     decided: BTreeMap<CellId, Result<()>>,
+    /// Keeps the room that the match was last given.
+    holding: BoxFuture<'a, Infallible>,
 }
 
-impl Admission {
-    async fn in_cell(&mut self, node: &Matches, cell: CellId) -> Result<()> {
+impl<'a> Admission<'a> {
+    async fn in_cell(&mut self, node: &'a Matches, cell: CellId) -> Result<()> {
         if let Some(decision) = self.decided.get(&cell) {
             return decision.clone();
         }
@@ -308,8 +317,18 @@ impl Admission {
         } else {
             Err(Error::overloaded(format_args!("cell {cell} is closed to new matches")))
         };
+        match &decision {
+            Ok(()) => self.holding = Box::pin(node.keep_holding(cell, self.demand)),
+            Err(error) if !is_decision(error) => return decision,
+            Err(_) => {}
+        }
         self.decided.entry(cell).or_insert(decision).clone()
     }
+}
+
+/// Whether a cell has refused a match, and has not merely failed to answer.
+fn is_decision(error: &Error) -> bool {
+    error.code() == ProblemCode::Overloaded
 }
 
 /// A digest of the request, which tells a retry from a different request with the same idempotency

@@ -1,7 +1,7 @@
 //! Adds up the loads of a cell's nodes, and works out how much the cell may take.
 
 use crate::admission::demand::{Amount, Demand, Watched};
-use crate::admission::headroom::{Headroom, seat_turns_max};
+use crate::admission::headroom::Headroom;
 use crate::admission::spectators;
 use crate::admission::supply::Supply;
 use ironfield_core_edge::NON_PLAYERS_STOP_AT_PERCENT;
@@ -26,10 +26,14 @@ pub struct Capacity {
     /// What the cell keeps room to lose.
     failure_domain: &'static str,
     pub headroom: Headroom,
-    seat_turns_max: Option<(u64, &'static str)>,
+    /// The part of `used.seat_turns` that shows in the nodes' efforts.
+    pub(super) seat_turns_measured: u64,
+    /// The seats' turns at which matches wait until those before them have been measured.
+    pub(super) paced_max: Option<u64>,
     pub spectator_packets_max: Option<u64>,
     /// How many spectators have ever arrived at each node.
     pub arrivals: Vec<(NodeId, u64)>,
+    pub(super) hosts: u64,
     cell: Option<CellId>,
 }
 
@@ -75,30 +79,34 @@ impl Capacity {
             clients_max,
             rooms_max: Supply::of(nodes, |limits| limits.rooms).rooms(),
             failure_domain: if has_zones { "zone" } else { "machine" },
-            headroom: Headroom::of(nodes, used.seats),
-            seat_turns_max: seat_turns_max(nodes, measured),
+            headroom: Headroom::of(nodes, used, measured),
+            seat_turns_measured: measured,
+            paced_max: None,
             spectator_packets_max: spectators::packets_max(nodes),
             arrivals: nodes
                 .iter()
                 .filter_map(|it| Some((it.info.id, it.load.as_ref()?.spectators_arrived)))
                 .collect(),
+            hosts: nodes.iter().filter(|it| it.info.peer_address.is_some()).count() as u64,
             cell: nodes.first().map(|node| node.info.cell),
         })
     }
 
-    /// What is used, and what more [`Capacity::check`] would admit beside what is `promised`.
+    /// What is used, and what more [`Capacity::check`] would admit in time, beside what is `promised`.
     pub fn load(&self, promised: Amount) -> CellLoad {
         let connections = self.clients_max.map(|max| max * MATCHES_STOP_AT_PERCENT / 100);
-        let seats_max = connections.into_iter().chain(self.headroom.seats_max.map(|(max, _)| max));
         let turn_hz = u64::from(MatchSpec::default().turn_hz);
-        let by_turns =
-            self.seat_turns_max.map(|(max, _)| max.saturating_sub(promised.seat_turns) / turn_hz);
+        let by_turns = self
+            .headroom
+            .seat_turns_max
+            .map(|(max, _)| max.saturating_sub(promised.seat_turns) / turn_hz);
         CellLoad {
             matches: self.used.rooms,
             matches_free: self.rooms_max.map(|max| max.saturating_sub(promised.rooms)),
             seats: self.used.seats,
-            seats_free: seats_max
+            seats_free: connections
                 .map(|max| max.saturating_sub(promised.seats))
+                .into_iter()
                 .chain(by_turns)
                 .min(),
             busy_ratio: self.headroom.used_percent as f64 / 100.0,
@@ -145,13 +153,17 @@ impl Capacity {
             _ => Ok(()),
         };
         fits(in_the_way, more.clients(), clients_max, "connections")?;
-        if let Some((seats_max, resource)) = self.headroom.seats_max {
-            fits(promised.seats, more.seats, Some(seats_max), &format!("seats on its {resource}"))?;
-        }
-        if let Some((max, resource)) = self.seat_turns_max {
+        if let Some((max, resource)) = self.headroom.seat_turns_max {
             let unit = format!("turns a second to seats on its {resource}");
             fits(promised.seat_turns, more.seat_turns, Some(max), &unit)?;
         }
-        fits(promised.rooms, more.rooms, self.rooms_max, "rooms")
+        fits(promised.rooms, more.rooms, self.rooms_max, "rooms")?;
+        if more.seats > 0 && self.paced_max.is_some_and(|max| promised.seat_turns > max) {
+            return Err(format!(
+                "{what} yet: it has taken half of its limit in the last ten seconds, and is measuring \
+                 what those matches cost"
+            ));
+        }
+        Ok(())
     }
 }

@@ -88,7 +88,7 @@ impl EffortMeter {
                 self.samples.pop_front();
             }
             let Reading { link, players, spectators, .. } = reading;
-            self.link.note(now, link, players + spectators);
+            self.link.note(now, link, players, spectators);
             let other = millicores(reading.other, last.other)
                 .min((edge + host) * OTHER_THREADS_PERCENT_MAX / 100);
             // A thread waits for a core, and fills its link, for its other work too.

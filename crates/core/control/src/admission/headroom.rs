@@ -1,10 +1,10 @@
-//! Works out how many seats a cell has the processor time and the packets for, from what its present ones cost.
+//! Estimates how many seats' turns a cell has the processor time and the packets for, from what its present ones cost.
 
 use crate::admission::costs::Costs;
+use crate::admission::demand::Amount;
 use crate::admission::supply::Supply;
+use crate::admission::tiers::Tier;
 use ironfield_core_membership::load::{Effort, Load, NodeLimits, NodeLoad};
-use ironfield_protocol::Time;
-use std::time::Duration;
 
 /// Matches stop when this share of a resource would be in use with one machine or zone gone.
 const STOP_AT_PERCENT: u64 = 80;
@@ -18,19 +18,14 @@ const WAITING_COUNTS_FROM_PLAYERS: u64 = 1000;
 /// A thousandth of a core is this much processor time in each second.
 const NS_PER_MILLICORE: u64 = 1_000_000;
 
-/// How long after a node's return the clients and groups have moved back to it.
-const SETTLES_WITHIN: Duration = Duration::from_secs(30);
-
-const BUSY_MACHINES: &str = "busy machines";
-
 /// One thing that a cell can run short of, whose use grows with its seats.
 struct Resource {
     name: &'static str,
     used: u64,
     /// How much there is with one machine or zone gone, besides what that machine's clients need to reconnect.
     usable: Option<u64>,
-    /// The seats that account for `used`.
-    seats: u64,
+    /// The turns a second that account for `used`.
+    seat_turns: u64,
     /// What a turn of a seat that has not been measured is charged.
     charge: fn(Costs) -> u64,
 }
@@ -42,40 +37,55 @@ pub struct Headroom {
     pub used_percent: u64,
     /// The busiest host's share of its processors, in percent of the hosts' mean.
     pub skew_percent: u64,
-    /// The seats at which matches stop, and what stops them.
-    pub seats_max: Option<(u64, &'static str)>,
+    /// The turns a second, summed over all seats, at which matches stop, and what stops them.
+    pub seat_turns_max: Option<(u64, &'static str)>,
 }
 
 impl Headroom {
-    /// `seats` is the number of seats in the cell's live matches.
-    pub fn of(nodes: &[NodeLoad], seats: u64) -> Headroom {
-        let resources = Resource::all(nodes, seats);
+    /// The cell's live matches have `used`, and `measured` of their seats' turns show in the efforts.
+    pub fn of(nodes: &[NodeLoad], used: Amount, measured: u64) -> Headroom {
         let hosts = || reports(nodes, true);
         let skew = (100 * as_the_busiest(hosts(), Effort::total, NodeLimits::processor))
             .checked_div(hosts().map(|it| it.effort.total()).sum());
-        Headroom {
-            skew_percent: skew.unwrap_or(100),
-            used_percent: resources.iter().filter_map(Resource::used_percent).max().unwrap_or(0),
-            seats_max: resources.iter().filter_map(|it| Some((it.seats_max()?, it.name))).min(),
+        let (players, players_now) =
+            (sum(nodes, |it| it.effort.players), sum(nodes, |it| it.players));
+        // The effort is some seconds old, and the seats have since grown as the players have.
+        let held = (used.seat_turns * players.min(players_now)).checked_div(players_now);
+        // Players who have just moved are in no node's effort, so the groups' count may be the higher.
+        let held = held.unwrap_or(used.seat_turns).max(measured);
+        let played = (used.seat_turns * players).checked_div(used.seats).unwrap_or(0).max(measured);
+
+        let mut headroom = Headroom { skew_percent: skew.unwrap_or(100), ..Headroom::default() };
+        for tier in Tier::all(nodes) {
+            // Edges account only for their own players' turns.
+            let own =
+                if tier.has_edges { sum(&tier.nodes, |it| it.effort.players) } else { players };
+            let part = |all: u64| (all * own).checked_div(players).unwrap_or(all);
+            let resources = Resource::all(&tier.nodes, part(held), part(played));
+            let [edges, ..] = &resources;
+            let mut costs = tier.part_of(Costs::of(nodes));
+            if edges.is_measurable() {
+                let each = (NS_PER_MILLICORE * edges.used).checked_div(part(measured));
+                costs.edge = costs.edge.max(each.unwrap_or(0));
+            }
+            for resource in &resources {
+                let max = resource.seat_turns_max(part(measured), costs);
+                let max = max.map(|max| (max + measured - part(measured), resource.name));
+                headroom.seat_turns_max = headroom.seat_turns_max.into_iter().chain(max).min();
+                headroom.used_percent =
+                    headroom.used_percent.max(resource.used_percent().unwrap_or(0));
+            }
+        }
+        headroom
+    }
+
+    /// Where matches would stop if all that the cell has `held` showed in the efforts already, or 0 if those say too little.
+    pub(super) fn if_all_were_measured(&self, held: u64) -> u64 {
+        match self.used_percent {
+            used @ MEASURABLE_FROM_PERCENT.. => held * STOP_AT_PERCENT / used,
+            _ => 0,
         }
     }
-}
-
-/// The turns a second, summed over all seats, at which matches stop for the present, and what stops them.
-/// A match costs nothing that can be measured until its players have played for some seconds. So turns
-/// beyond those that are `measured` are charged their transports' cost, or what those cost the edges if that is more.
-pub fn seat_turns_max(nodes: &[NodeLoad], measured: u64) -> Option<(u64, &'static str)> {
-    let resources = Resource::all(nodes, 0);
-    let [edges, ..] = &resources;
-    let is_measurable = edges.used_percent() >= Some(MEASURABLE_FROM_PERCENT);
-    let edge = (NS_PER_MILLICORE * edges.used).checked_div(measured).filter(|_| is_measurable);
-    let assumed = Costs::of(nodes);
-    let costs = Costs { edge: edge.unwrap_or(0).max(assumed.edge), ..assumed };
-    let limit = |it: &Resource| {
-        let spare = (it.usable? * STOP_AT_PERCENT / 100).saturating_sub(it.used);
-        Some((measured + (NS_PER_MILLICORE * spare).checked_div((it.charge)(costs))?, it.name))
-    };
-    resources.iter().filter_map(limit).min()
 }
 
 fn sum(nodes: &[NodeLoad], count: fn(&Load) -> u64) -> u64 {
@@ -118,17 +128,13 @@ fn time_with_busy_machines(nodes: &[NodeLoad]) -> u64 {
 }
 
 impl Resource {
-    fn all(nodes: &[NodeLoad], seats: u64) -> [Resource; 5] {
+    fn all(nodes: &[NodeLoad], held: u64, played: u64) -> [Resource; 5] {
         // Passes send players to gateways first, so hosts and gateways are not compared with each other.
         let of_each_kind = |used, size| {
             [true, false].map(|kind| as_the_busiest(reports(nodes, kind), used, size)).iter().sum()
         };
         let edge = of_each_kind(|it| it.edge, |it| it.edge_threads);
         let host = of_each_kind(|it| it.host, |it| it.rooms.min(1));
-        let (players, players_now) =
-            (sum(nodes, |it| it.effort.players), sum(nodes, |it| it.players));
-        // The effort is some seconds old, and the seats have since grown as the players have.
-        let seats = if players < players_now { seats * players / players_now } else { seats };
 
         // A client costs about as much to take in as to serve for the 2 s of a failover, so a dead
         // machine's clients count twice. An edge thread may be full meanwhile. A machine's cores may
@@ -143,35 +149,35 @@ impl Resource {
                 name: "edge threads",
                 used: edge,
                 usable: of_threads,
-                seats: players,
+                seat_turns: played,
                 charge: |costs| costs.edge,
             },
             Resource {
                 name: "network",
                 used: sum(nodes, |it| it.effort.link),
                 usable: Supply::of(nodes, |limits| 1000 * limits.edge_threads.min(1)).usable(),
-                seats: players,
+                seat_turns: played,
                 charge: |_| 0,
             },
             Resource {
                 name: "replica threads",
                 used: host,
                 usable: Supply::of(nodes, |limits| 1000 * limits.rooms.min(1)).usable(),
-                seats,
+                seat_turns: held,
                 charge: |costs| costs.host,
             },
             Resource {
                 name: "processors",
                 used: of_each_kind(Effort::total, NodeLimits::processor),
                 usable: cores.usable().map(|usable| threads.less_reconnects(usable)),
-                seats,
+                seat_turns: held,
                 charge: |costs| costs.edge + costs.host,
             },
             Resource {
-                name: BUSY_MACHINES,
+                name: "busy machines",
                 used: time_with_busy_machines(nodes),
                 usable: of_threads,
-                seats: players,
+                seat_turns: played,
                 charge: |_| 0,
             },
         ]
@@ -181,43 +187,20 @@ impl Resource {
         (100 * self.used).checked_div(self.usable?)
     }
 
-    fn seats_max(&self) -> Option<u64> {
-        let used = self.used_percent().filter(|&used| used >= MEASURABLE_FROM_PERCENT)?;
+    /// Turns beyond those that are `measured` are charged `costs`, or what the others have cost if that is more.
+    fn seat_turns_max(&self, measured: u64, costs: Costs) -> Option<u64> {
+        let allowed = self.usable? * STOP_AT_PERCENT / 100;
+        let spare = allowed.saturating_sub(self.used);
+        let by_charge = (NS_PER_MILLICORE * spare)
+            .checked_div((self.charge)(costs))
+            .map(|more| measured + more);
         // Effort that is spent on no seat says nothing about seats.
-        (self.seats > 0).then(|| self.seats * STOP_AT_PERCENT / used)
+        let by_use = (self.is_measurable() && self.seat_turns > 0)
+            .then(|| self.seat_turns * allowed / self.used);
+        by_charge.into_iter().chain(by_use).min()
     }
-}
 
-/// Keeps the limit from rising during a fault, or while machines are full. Threads that are full put several turns in each
-/// packet, so seats look cheapest just when the cell has nothing to spare.
-#[derive(Default)]
-pub struct Ratchet {
-    /// The limit as it last was while the cell was whole.
-    when_whole: Option<(u64, &'static str)>,
-    last_fault: Option<Time>,
-    /// The least limit that busy machines have set since they became full, and when they last were.
-    when_busy: Option<(u64, Time)>,
-}
-
-impl Ratchet {
-    pub fn apply(&mut self, now: Time, nodes: &[NodeLoad], headroom: &mut Headroom) {
-        self.when_busy = self.when_busy.filter(|&(_, at)| now - at < SETTLES_WITHIN);
-        if let (Some((max, BUSY_MACHINES)), STOP_AT_PERCENT..) =
-            (headroom.seats_max, headroom.used_percent)
-        {
-            self.when_busy = Some((self.when_busy.map_or(max, |(least, _)| least.min(max)), now));
-        }
-        let when_busy = self.when_busy.map(|(max, _)| (max, BUSY_MACHINES));
-        headroom.seats_max = headroom.seats_max.into_iter().chain(when_busy).min();
-        if nodes.iter().any(|node| !node.serving) {
-            self.last_fault = Some(now);
-        }
-        if self.last_fault.is_some_and(|at| now - at < SETTLES_WITHIN) {
-            // A cell that is too idle for any limit has no full threads, and a fault can last for days.
-            let held = |limit| self.when_whole.map_or(limit, |before| before.min(limit));
-            headroom.seats_max = headroom.seats_max.map(held);
-        } else {
-            self.when_whole = headroom.seats_max;
-        }
+    fn is_measurable(&self) -> bool {
+        self.used_percent() >= Some(MEASURABLE_FROM_PERCENT)
     }
 }

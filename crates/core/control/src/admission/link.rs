@@ -29,9 +29,11 @@ pub struct LinkMemory {
 }
 
 impl LinkMemory {
-    /// Takes the share of the edge threads that were short in one second.
-    pub fn note(&mut self, now: Time, link: u64, clients: u64) {
-        if link >= SHORT_FROM && clients >= BELIEVED_FROM_CLIENTS {
+    /// Takes the share of the edge threads that were short in one second. If the link has carried as many players with
+    /// ease, then something else has filled it, such as a flood.
+    pub fn note(&mut self, now: Time, link: u64, players: u64, spectators: u64) {
+        let clients = players + spectators;
+        if link >= SHORT_FROM && clients >= BELIEVED_FROM_CLIENTS && players > self.served {
             self.short_with = if now < self.until { self.short_with.min(clients) } else { clients };
             self.until = (self.until.max(now) + REMEMBERED_FOR).min(now + REMEMBERED_FOR_MAX);
         }

@@ -16,6 +16,12 @@ use std::time::Duration;
 /// A new match shows in the hosts' gossip within about two seconds, unless its creation failed.
 pub const MATCH_SHOWS_WITHIN: Duration = Duration::from_secs(5);
 
+/// A match that is slow to be made is counted again this often, so that it is counted until it shows.
+pub const HOLD_EVERY: Duration = Duration::from_secs(3);
+
+/// The hosts that cannot be sure of the room give out at most this part of it between them.
+const UNSURE_ONE_IN: u64 = 4;
+
 /// The reservations that one host has granted.
 #[derive(Default)]
 pub struct Reservations {
@@ -23,9 +29,42 @@ pub struct Reservations {
     seat_turns: Pending,
     pub passes: UnusedPasses,
     rooms: Pending,
+    /// Until then, matches that another host has admitted may not show in the loads.
+    unsure_until: Time,
 }
 
 impl Reservations {
+    /// Notes that this host is not its cell's coordinator.
+    pub fn note_deferring(&mut self, now: Time) {
+        self.unsure_until = now + MATCH_SHOWS_WITHIN;
+    }
+
+    /// Whether `demand` must wait for a coordinator that knows of every reservation. It must if it seems to fit, but this
+    /// host has given out its share. Edges turn spectators away by themselves, so those never wait.
+    pub fn must_wait(&mut self, now: Time, capacity: &Capacity, demand: Demand) -> bool {
+        let promised = self.promised(now, capacity);
+        let presumed =
+            |own: &Pending| own.total * (UNSURE_ONE_IN * capacity.hosts).saturating_sub(1);
+        let at_worst = Amount {
+            seats: promised.seats + presumed(&self.seats),
+            seat_turns: promised.seat_turns + presumed(&self.seat_turns),
+            rooms: promised.rooms + presumed(&self.rooms),
+            ..promised
+        };
+        now < self.unsure_until
+            && matches!(demand, Demand::Match { .. })
+            && capacity.check(promised, demand).is_ok()
+            && capacity.check(at_worst, demand).is_err()
+    }
+
+    /// Counts a match that has been admitted, and has yet to show in the loads.
+    pub fn hold(&mut self, now: Time, demand: Demand) {
+        let Amount { seats, seat_turns, rooms, .. } = demand.amount();
+        self.seats.add(seats, now + MATCH_SHOWS_WITHIN);
+        self.seat_turns.add(seat_turns, now + MATCH_SHOWS_WITHIN);
+        self.rooms.add(rooms, now + MATCH_SHOWS_WITHIN);
+    }
+
     /// Sets room aside for `demand`, or says why there is none.
     pub fn reserve(
         &mut self,
@@ -36,12 +75,10 @@ impl Reservations {
         request: RequestId,
     ) -> Result<(), String> {
         let promised = self.promised(now, capacity);
-        let Amount { seats, seat_turns, spectators, rooms, .. } = demand.amount();
+        let spectators = demand.amount().spectators;
         capacity.check(promised, demand)?;
         watched.map_or(Ok(()), |it| capacity.check_time(promised, spectators, it))?;
-        self.seats.add(seats, now + MATCH_SHOWS_WITHIN);
-        self.seat_turns.add(seat_turns, now + MATCH_SHOWS_WITHIN);
-        self.rooms.add(rooms, now + MATCH_SHOWS_WITHIN);
+        self.hold(now, demand);
         self.passes.add(now, spectators, watched, request);
         Ok(())
     }

@@ -86,6 +86,11 @@ impl Supply {
         (self.total > 0).then(|| serving.min(self.total - self.kept_back))
     }
 
+    /// Whether no more is missing than room was kept for.
+    pub fn is_within_reserve(&self) -> bool {
+        self.serving + self.kept_back >= self.total
+    }
+
     /// How many rooms fit, if this is the supply of places for their replicas.
     pub fn rooms(&self) -> Option<u64> {
         // When two machines are left, the lost replicas cannot be made again.

@@ -1,3 +1,4 @@
+mod faults;
 mod overfilling;
 mod spectators;
 
@@ -5,11 +6,12 @@ use crate::admission::capacity::Capacity;
 use crate::admission::costs::{Costs, RAW_UDP, STREAM, UDP};
 use crate::admission::demand::{Amount, Demand, RequestId, Watched};
 use crate::admission::effort::{EffortMeter, Reading};
-use crate::admission::headroom;
-use crate::admission::headroom::{Headroom, Ratchet};
+use crate::admission::headroom::Headroom;
+use crate::admission::limit::Limit;
 use crate::admission::reservations::{MATCH_SHOWS_WITHIN, Reservations};
 use ironfield_core_host::GroupSize;
 use ironfield_core_membership::load::{Effort, GroupLoad, Load, NodeLimits, NodeLoad};
+use ironfield_protocol::limits::packets_per_s;
 use ironfield_protocol::{CellId, Time};
 use ironfield_protocol::{GroupId, NodeInfo};
 use std::sync::Arc;
@@ -75,7 +77,7 @@ fn the_largest_of_three_zones_or_more_is_kept_in_reserve() {
     assert_eq!(limits(&zoned("aabc")), (2 * SOCKETS, ROOMS));
     assert_eq!(limits(&zoned("aaabbbc")), (4 * SOCKETS, ROOMS), "c has a replica of each room");
     assert_eq!(limits(&zoned("aaabbb")), limits(&cell(6, 0)));
-    let seat_turns = |nodes: &[NodeLoad]| headroom::seat_turns_max(nodes, 0).unwrap().0;
+    let seat_turns = |nodes: &[NodeLoad]| headroom_with(nodes, 0).seat_turns_max.unwrap().0;
     assert_eq!(seat_turns(&zoned("aabbcc")) / 2, seat_turns(&cell(3, 0)));
 
     let mut nodes = zoned("aabbcc");
@@ -124,6 +126,20 @@ fn descriptors_limit_a_cell_as_far_as_its_clients_use_sockets() {
     }
 }
 
+/// A group of this many seats, which have all been measured at ten turns a second.
+fn playing(seats: u32) -> GroupLoad {
+    GroupLoad { rooms: seats / 6, seats, seat_turns: 10 * seats, seat_turns_measured: 10 * seats }
+}
+
+/// The seats of ten turns a second at which matches stop, and what stops them.
+fn seats_max(headroom: Headroom) -> Option<(u64, &'static str)> {
+    headroom.seat_turns_max.map(|(max, resource)| (max / 10, resource))
+}
+
+fn headroom_with(nodes: &[NodeLoad], seats: u64) -> Headroom {
+    Headroom::of(nodes, Amount { seats, seat_turns: 10 * seats, ..Amount::default() }, 10 * seats)
+}
+
 /// A cell of three machines with 3,000 players, each of whose nodes makes this effort.
 fn busy_cell(gateways_each: usize, edge: u64, host: u64) -> Capacity {
     let mut nodes = cell(3, gateways_each);
@@ -132,16 +148,14 @@ fn busy_cell(gateways_each: usize, edge: u64, host: u64) -> Capacity {
         let host = host * load(node).limits.rooms.min(1);
         load(node).effort = Effort { edge, host, link: 0, players, ..Effort::default() };
     }
-    load(&mut nodes[0])
-        .groups
-        .insert(GroupId([1; 6]), GroupLoad { rooms: 500, seats: 3000, ..Default::default() });
+    load(&mut nodes[0]).groups.insert(GroupId([1; 6]), playing(3000));
     Capacity::of(&nodes).unwrap()
 }
 
 #[test]
 fn seats_stop_where_the_scarcest_resource_could_just_carry_a_failover() {
-    let seats_max = |gateways, edge, host| busy_cell(gateways, edge, host).headroom.seats_max;
-    assert_eq!(seats_max(0, 300, 100), None);
+    let seats_max = |gateways, edge, host| seats_max(busy_cell(gateways, edge, host).headroom);
+    assert!(seats_max(0, 300, 100).unwrap().0 > 15_000, "fixed costs draw no limit");
     assert_eq!(seats_max(0, 800, 100), Some((3750, "edge threads")));
     assert_eq!(seats_max(0, 300, 400), Some((4000, "replica threads")));
     assert_eq!(seats_max(3, 400, 0), Some((3000, "processors")));
@@ -154,8 +168,8 @@ fn idle_hosts_are_no_relief_until_load_has_moved_to_them() {
         for (node, &edge) in nodes.iter_mut().zip(efforts) {
             load(node).effort = Effort { edge, host: edge / 4, players: edge, ..Effort::default() };
         }
-        let Headroom { used_percent, skew_percent, seats_max } = Headroom::of(&nodes, 2400);
-        (used_percent, skew_percent, seats_max.unwrap().0)
+        let headroom = headroom_with(&nodes, 2400);
+        (headroom.used_percent, headroom.skew_percent, seats_max(headroom).unwrap().0)
     };
     assert_eq!(headroom("abc", &[800; 3]), (64, 100, 3000));
     assert_eq!(headroom("abcabc", &[800; 3]), (64, 200, 3000));
@@ -167,7 +181,7 @@ fn seats_stop_while_the_edges_are_short_of_packets() {
     let mut nodes = cell(3, 0);
     let effort = Effort { link: 1000, players: 1000, ..Effort::default() };
     nodes.iter_mut().for_each(|node| load(node).effort = effort);
-    assert_eq!(Capacity::of(&nodes).unwrap().headroom.seats_max, Some((1600, "network")));
+    assert_eq!(seats_max(headroom_with(&nodes, 3000)), Some((1600, "network")));
 }
 
 #[test]
@@ -179,27 +193,85 @@ fn a_cell_without_headroom_refuses_matches_and_still_takes_spectators() {
     assert_eq!(capacity.check(capacity.used, Demand::Spectators(100)), Ok(()));
 }
 
+/// The seats at which a cell of 3,000 stops in each of these spans. Each has its seconds, whether the cell is whole, and
+/// its edges' effort.
+fn limits_after(spans: &[(u64, bool, u64)]) -> Vec<u64> {
+    let (mut limit, mut nodes, mut now) = (Limit::default(), cell(3, 0), Time::ZERO);
+    let after = |&(seconds, is_whole, edge): &(u64, bool, u64)| {
+        nodes[1].serving = is_whole;
+        let each_second = (0..seconds).map(|_| {
+            let mut capacity = busy_cell(0, edge, 0);
+            now += Duration::from_secs(1);
+            limit.apply(now, &nodes, &mut capacity);
+            seats_max(capacity.headroom).unwrap().0
+        });
+        each_second.fold(0, |_, max| max)
+    };
+    spans.iter().map(after).collect()
+}
+
 #[test]
 fn the_limit_does_not_rise_until_a_fault_has_been_over_for_a_while() {
-    let (mut ratchet, mut nodes, start) = (Ratchet::default(), cell(3, 0), Time::ZERO);
-    let steps = [(0, true, 800), (1, false, 400), (20, true, 400), (40, true, 400)];
-    let limits = steps.map(|(s, is_whole, edge)| {
-        nodes[1].serving = is_whole;
-        let mut headroom = busy_cell(0, edge, 0).headroom;
-        ratchet.apply(start + Duration::from_secs(s), &nodes, &mut headroom);
-        headroom.seats_max.unwrap().0
-    });
-    assert_eq!(limits, [3750, 3750, 3750, 7500]);
+    let spans =
+        [(1, true, 800), (600, false, 400), (29, true, 400), (10, true, 400), (40, true, 400)];
+    assert_eq!(limits_after(&spans), [3750, 3750, 3750, 4500, 7500]);
+}
+
+#[test]
+fn a_peak_stops_matches_while_it_lasts_and_lowers_the_limit_only_if_it_is_long_and_no_faults() {
+    let around = |seconds, is_whole| {
+        limits_after(&[
+            (1, true, 800),
+            (seconds, is_whole, 1500),
+            (1, is_whole, 800),
+            (70, true, 800),
+        ])
+    };
+    assert_eq!([around(9, true), around(600, false)], [[3750, 2000, 3750, 3750]; 2]);
+    assert_eq!(around(20, true), [3750, 2000, 2000, 3750]);
+}
+
+/// Five small hosts are 40% busy with 5,000 seats, of which half are still loading or catching up for half a minute.
+#[test]
+fn a_low_estimate_while_matches_are_being_joined_is_forgotten_as_soon_as_they_play() {
+    let (mut limit, mut now) = (Limit::default(), Time::ZERO);
+    let [_, joining, playing] = [(1, 0, 0, 0), (30, 5000, 2400, 320), (1, 5000, 5000, 240)].map(
+        |(seconds, seats, measured, edge)| {
+            let mut nodes = with_cores(cell(5, 0), 1, 2);
+            let effort = Effort { edge, players: u64::from(measured) / 5, ..Effort::default() };
+            nodes.iter_mut().for_each(|node| load(node).effort = effort);
+            let group = GroupLoad { seat_turns_measured: 10 * measured, ..playing(seats) };
+            load(&mut nodes[0]).groups.insert(GroupId([1; 6]), group);
+            (0..seconds).fold(0, |_, _| {
+                let mut capacity = Capacity::of(&nodes).unwrap();
+                now += Duration::from_secs(1);
+                limit.apply(now, &nodes, &mut capacity);
+                seats_max(capacity.headroom).unwrap().0
+            })
+        },
+    );
+    assert!(joining < 5000 && playing >= 10_000, "{joining}, and then {playing}");
+}
+
+#[test]
+fn players_who_have_just_moved_do_not_make_the_others_look_costly() {
+    let with_lately = |players| {
+        seats_max_with(0, |it| {
+            (it.limits.cores, it.players, it.effort.players) = (1, 1000, players)
+        })
+    };
+    assert_eq!(with_lately(500), with_lately(1000));
 }
 
 #[test]
 fn a_limit_from_before_a_fault_does_not_bind_a_cell_that_has_gone_idle() {
-    let (mut ratchet, mut nodes, start) = (Ratchet::default(), cell(3, 0), Time::ZERO);
-    ratchet.apply(start, &nodes, &mut Headroom { seats_max: Some((1, "")), ..Headroom::default() });
+    let (mut limit, mut nodes, start) = (Limit::default(), cell(3, 0), Time::ZERO);
+    limit.apply(start, &nodes, &mut busy_cell(0, 1000, 0));
     nodes[1].serving = false;
-    let mut idle = Headroom::of(&nodes, 0);
-    ratchet.apply(start + Duration::from_secs(3600), &nodes, &mut idle);
-    assert_eq!(idle.seats_max, None);
+    let mut idle = Capacity::of(&nodes).unwrap();
+    let estimate = idle.headroom;
+    limit.apply(start + Duration::from_secs(3600), &nodes, &mut idle);
+    assert_eq!(idle.headroom, estimate);
 }
 
 #[test]
@@ -304,7 +376,7 @@ fn with_cores(mut nodes: Vec<NodeLoad>, edge_threads: u64, cores: u64) -> Vec<No
 /// A seat's turn costs the edges `edge_us` and the replicas a fifth as much, once its player has come.
 fn fill(mut nodes: Vec<NodeLoad>, per_s: u64, come_after_s: usize, hz: u64, edge_us: u64) -> u64 {
     let (mut reservations, start) = (Reservations::default(), Time::ZERO);
-    let (mut taken, count) = (vec![0], nodes.len() as u64);
+    let (mut taken, count, mut limit) = (vec![0], nodes.len() as u64, Limit::default());
     let hosts = nodes.iter().filter(|node| node.info.peer_address.is_some()).count() as u64;
     for second in 0..300 {
         let ago = |s: usize| taken[taken.len().saturating_sub(1 + s)];
@@ -323,10 +395,13 @@ fn fill(mut nodes: Vec<NodeLoad>, per_s: u64, come_after_s: usize, hz: u64, edge
             load.players = players / count;
             load.socket_clients = load.players.min(load.limits.socket_clients);
         }
-        let (seat_turns, seat_turns_measured) = ((seats * hz) as u32, (measured * hz) as u32);
+        let [seat_turns, seat_turns_measured] =
+            [seats, measured].map(|it| it as u32 * packets_per_s(5, hz as u8));
         let group = GroupLoad { rooms: 0, seats: seats as u32, seat_turns, seat_turns_measured };
         load(&mut nodes[0]).groups.insert(GroupId([1; 6]), group);
-        let (capacity, now) = (Capacity::of(&nodes).unwrap(), start + Duration::from_secs(second));
+        let (mut capacity, now) =
+            (Capacity::of(&nodes).unwrap(), start + Duration::from_secs(second));
+        limit.apply(now, &nodes, &mut capacity);
         let demand = Demand::Match { seats: 5, turn_hz: hz as u8 };
         let is_admitted =
             |_: &u64| reservations.reserve(now, &capacity, demand, None, RequestId(0)).is_ok();
@@ -440,7 +515,7 @@ fn seats_max_with(gateways_each: usize, change: impl Fn(&mut Load)) -> Option<(u
         load(node).effort = Effort { edge: 400, host: 100, players: 1000, ..Effort::default() };
         change(load(node));
     }
-    Headroom::of(&nodes, 1000 * nodes.len() as u64).seats_max
+    seats_max(headroom_with(&nodes, 1000 * nodes.len() as u64))
 }
 
 #[test]
@@ -482,8 +557,12 @@ fn a_cell_is_full_when_its_edge_threads_mostly_wait_for_a_core() {
         })
     };
     assert_eq!(with_times(230, 160, 1000), with_times(230, 0, 1000));
-    assert_eq!(with_times(270, 600, 1000), Some((1726, "busy machines")));
-    assert_eq!(with_times(10, 600, 20), None, "a busy neighbour does not stop a nearly empty cell");
+    assert_eq!(with_times(270, 600, 1000), Some((1724, "busy machines")));
+    assert_eq!(
+        with_times(10, 600, 20),
+        with_times(10, 0, 20),
+        "a busy neighbour does not stop a nearly empty cell"
+    );
 }
 
 /// Six two-core hosts of `journal/thirty-machines.md` with 10,500 players, as edge, waiting and players. Two are shunned.
@@ -506,18 +585,22 @@ fn starved_cell(edge_percent: u64) -> Vec<NodeLoad> {
 
 #[test]
 fn beside_a_busy_machine_the_sound_and_the_shunned_count_too() {
-    let (max, resource) = Headroom::of(&starved_cell(100), 10_500).seats_max.unwrap();
+    let (max, resource) = seats_max(headroom_with(&starved_cell(100), 10_500)).unwrap();
     assert!(max < 11_500 && resource == "busy machines", "{max} on its {resource}");
 }
 
 #[test]
 fn full_machines_take_no_more_in_a_moment_in_which_they_look_cheaper() {
-    let mut ratchet = Ratchet::default();
-    let [full, cheaper, later] = [(0, 110), (10, 80), (40, 80)].map(|(s, edge_percent)| {
-        let nodes = starved_cell(edge_percent);
-        let mut headroom = Headroom::of(&nodes, 10_500);
-        ratchet.apply(Time::ZERO + Duration::from_secs(s), &nodes, &mut headroom);
-        headroom.seats_max.unwrap().0
+    let (mut limit, mut now) = (Limit::default(), Time::ZERO);
+    let [full, cheaper, later] = [(1, 110), (10, 80), (30, 80)].map(|(seconds, edge_percent)| {
+        let mut nodes = starved_cell(edge_percent);
+        load(&mut nodes[0]).groups.insert(GroupId([1; 6]), playing(10_500));
+        (0..seconds).fold(0, |_, _| {
+            let mut capacity = Capacity::of(&nodes).unwrap();
+            now += Duration::from_secs(1);
+            limit.apply(now, &nodes, &mut capacity);
+            seats_max(capacity.headroom).unwrap().0
+        })
     });
     assert!(full < 10_500 && cheaper == full && later > 13_000, "{full} {cheaper} {later}");
 }
@@ -551,7 +634,9 @@ fn a_link_that_has_been_full_is_remembered_for_thirty_times_as_long() {
 #[test]
 fn a_link_is_not_taken_for_less_than_it_has_carried() {
     let calm = (10, 2000, 0, false);
-    assert_eq!(link_after(&[(10, 20_000, 0, false), (60, 2000, 0, true), calm]), 100);
+    let (carried, too_many) = ((10, 20_000, 0, false), (60, 21_000, 0, true));
+    assert_eq!(link_after(&[carried, (60, 2000, 0, true), calm]), 0);
+    assert_eq!(link_after(&[carried, too_many, (60, 2000, 0, true), calm]), 95);
     assert_eq!(link_after(&[(60, 2000, 18_000, true), calm]), 100, "a crowd had filled it");
     assert_eq!(link_after(&[(60, 200, 0, true), (10, 200, 0, false)]), 0);
 }
@@ -574,7 +659,6 @@ fn a_wait_for_a_core_counts_only_for_the_live_share_of_the_work() {
 }
 
 #[test]
-#[should_panic(expected = "a flood is remembered as the link's limit")]
 fn a_link_that_a_flood_had_filled_takes_as_many_players_as_before() {
     let calm = (600, 5000, 0, false);
     let link = link_after(&[calm, (120, 5000, 0, true), calm]);

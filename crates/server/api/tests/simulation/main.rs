@@ -16,6 +16,7 @@ mod lost_cell;
 mod machines;
 mod network;
 mod rescues;
+mod rushes;
 mod store;
 mod store_faults;
 mod strangers;

@@ -43,8 +43,9 @@ impl Network for Wire {
             let one_in = |n: u32| is_stormy && fastrand::u32(..n) == 0;
             let delay =
                 || if one_in(30) { ms(fastrand::u64(..1200)) } else { ms(fastrand::u64(1..4)) };
+            let slow = world.lock().slow_calls.filter(|it| request.uri().path().ends_with(it.0));
             let call = async {
-                sleep(delay()).await;
+                sleep(slow.map_or_else(delay, |(_, takes)| takes)).await;
                 // A call that has failed for its caller may arrive long afterwards.
                 if reaches() && one_in(100) {
                     world.count("calls delivered late");

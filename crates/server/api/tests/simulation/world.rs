@@ -68,6 +68,8 @@ pub struct Cell {
     pub voters: BTreeMap<GroupId, (u64, Vec<NodeId>)>,
     /// Whether calls are being delayed, dropped and repeated.
     pub is_stormy: bool,
+    /// Calls of this name take this long on their way.
+    pub slow_calls: Option<(&'static str, Duration)>,
     /// How many times a host has stopped or started, or the partition has changed.
     pub changes: u64,
     pub history: History,

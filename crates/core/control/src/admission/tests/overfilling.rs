@@ -29,17 +29,43 @@ fn admits_beside_full_gateways(hosts_take_clients: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the hosts' idle edges count as room")]
 fn a_cell_whose_players_all_go_to_two_full_gateways_takes_no_match() {
     assert!(!admits_beside_full_gateways(false));
     assert!(!admits_beside_full_gateways(true), "the hosts' idle edges count as room");
 }
 
+/// Three hosts of a third of a core each, beside two large gateways. The nodes of each kind make this effort, and the
+/// gateways have the players.
+fn estimate_beside_gateways(hosts: Effort, edge: u64, gateways_serve: bool) -> (u64, &'static str) {
+    let mut nodes = cell(3, 0);
+    nodes.extend([3, 4].map(|machine| node(machine, SOCKETS, 0)));
+    for host in nodes[..3].iter_mut().map(load) {
+        (host.limits.millicores, host.effort) = (333, hosts);
+    }
+    for gateway in &mut nodes[3..] {
+        load(gateway).effort = Effort { edge, players: 1500, ..Effort::default() };
+        gateway.serving = gateways_serve;
+    }
+    seats_max(headroom_with(&nodes, 3000)).unwrap()
+}
+
+#[test]
+fn gateways_cores_are_no_room_for_replicas() {
+    let full = Effort { host: 150, other: 50, ..Effort::default() };
+    assert_eq!(estimate_beside_gateways(full, 100, true), (2660, "processors"));
+}
+
+#[test]
+fn hosts_are_charged_for_players_only_while_no_gateway_serves() {
+    let [beside, without] =
+        [true, false].map(|it| estimate_beside_gateways(Effort::default(), 0, it).0);
+    assert!(beside > 12_000 && without < 7500, "{beside} beside gateways, and {without} without");
+}
+
 /// Three hosts carry as many seats as they may, and are all frozen for `stall_s` once.
 /// Returns whether they would take a match in any of the twenty seconds that follow.
 fn admits_after_a_stall(stall_s: u64) -> bool {
-    let (mut nodes, mut meter, mut ratchet) =
-        (cell(3, 0), EffortMeter::default(), Ratchet::default());
+    let (mut nodes, mut meter, mut limit) = (cell(3, 0), EffortMeter::default(), Limit::default());
     let size = GroupSize {
         id: GROUP,
         rooms: 1500,
@@ -57,14 +83,13 @@ fn admits_after_a_stall(stall_s: u64) -> bool {
             (load.effort, load.players, load.groups) = (effort, 1000, groups.clone());
         }
         let mut capacity = Capacity::of(&nodes).unwrap();
-        ratchet.apply(at, &nodes, &mut capacity.headroom);
+        limit.apply(at, &nodes, &mut capacity);
         capacity.check(capacity.used, DUEL).is_ok()
     };
     (0..80).map(admits).skip(60).any(|is_admitted| is_admitted)
 }
 
 #[test]
-#[should_panic(expected = "a stall makes a full cell look idle")]
 fn a_full_cell_takes_no_match_after_a_stall_of_two_seconds() {
     assert!(!admits_after_a_stall(0));
     assert!(!admits_after_a_stall(2), "a stall makes a full cell look idle");
