@@ -45,14 +45,18 @@ const UNKEPT_REST: Duration = Duration::from_millis(1);
 /// A connection that sends this much and shows no key is closed. HTTP/2 would hold a megabyte for it.
 const READ_WITHOUT_KEY_MAX: usize = 128 << 10;
 
+pub fn places() -> Places {
+    let all = ironfield_server_net::Descriptors::shares().api;
+    Places { all, unkept: all / 2 }
+}
+
 pub async fn serve(node: Arc<Node>, listener: TcpListener, tls: bool) {
     let router = crate::routes::router(node.clone());
-    let all = ironfield_server_net::Descriptors::shares().api;
     let serve = |tcp, caller: Arc<Caller>| {
         let connection = connect(node.clone(), router.clone(), caller.clone(), tcp, tls);
         async move { caller.take_turns(connection).await }
     };
-    ironfield_server_listener::accept(listener, Places { all, unkept: all / 2 }, serve).await
+    ironfield_server_listener::accept(listener, places(), serve).await
 }
 
 async fn connect(

@@ -7,7 +7,7 @@ use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::{HeaderValue, Version, header};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use futures_util::stream::poll_fn;
 use futures_util::{StreamExt, TryStreamExt};
 use ironfield_protocol::api::ProblemCode;
@@ -33,7 +33,7 @@ fn authenticate<T>(request: &Request, identify: impl Fn(&str) -> Option<T>) -> R
 }
 
 /// Lets through a request with an API key of any scope, and attaches that key's name to it. A
-/// connection beyond the key's share is still served, but is not kept open.
+/// connection beyond the key's share is served while there are places for it, but is not kept open.
 pub async fn require_api_key(
     State(node): Shared,
     Extension(caller): Extension<Arc<Caller>>,
@@ -46,7 +46,13 @@ pub async fn require_api_key(
     let is_kept = caller.keep(key, || node.limits.shares.try_take(key, Resource::Connection));
     caller.read_at(node.limits.shares.reading_pace(key));
     let is_http_1 = request.version() < Version::HTTP_2;
-    let (mut response, is_received) = serve_and_drain(request, next).await;
+    let place = (is_http_1 && !is_kept).then(|| node.unkept_requests.try_acquire());
+    let (mut response, is_received) = if place.as_ref().is_some_and(|it| it.is_err()) {
+        let why = "this API key has too many connections to this node; reuse them, or use HTTP/2";
+        (Error::overloaded(why).into_response(), false)
+    } else {
+        serve_and_drain(request, next).await
+    };
     // A cache that was put in front of the broadcasts must keep nothing else.
     response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
     // A refusal may leave the rest of a body unread. That ends the connection, so the caller is told.

@@ -113,6 +113,7 @@ fn start_layers(config: Config, audit: Audit) -> Arc<Node> {
         readiness: Default::default(),
         broadcasts: Default::default(),
         unsent_files: Default::default(),
+        unkept_requests: tokio::sync::Semaphore::new(connection::places().unkept_served()),
         public_files: Default::default(),
     });
 

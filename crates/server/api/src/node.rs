@@ -11,6 +11,7 @@ use ironfield_server_matches::matches::Matches;
 use ironfield_server_rpc::pace::Pace;
 use ironfield_server_rpc::peers::Peers;
 use std::sync::Arc;
+use tokio::sync::Semaphore;
 
 /// One host or gateway, with every layer of its control plane.
 pub struct Node {
@@ -20,6 +21,8 @@ pub struct Node {
     /// All broadcasts together get as much of the thread, and of the memory for unsent answers, as one API key does.
     pub(crate) broadcasts: Arc<Pace>,
     pub(crate) unsent_files: Unsent,
+    /// The requests that may be in progress on connections beyond their keys' shares.
+    pub(crate) unkept_requests: Semaphore,
     pub(crate) public_files: PublicFiles,
 }
 

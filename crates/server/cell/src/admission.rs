@@ -292,6 +292,7 @@ impl CellMonitor {
             Reading {
                 at: now,
                 link: (1000 * threads_short_of_packets / self.edge.threads()) as u64,
+                packets: edge.packet_rate as u64,
                 players: edge.players as u64,
                 spectators: edge.spectators as u64,
                 edge: on_edges.saturating_sub(Duration::from_micros(edge.sheddable_us)),

@@ -27,6 +27,13 @@ pub struct Places {
     pub unkept: usize,
 }
 
+impl Places {
+    /// If more connections that are not kept are being served, a newcomer ends one of them with no answer.
+    pub fn unkept_served(self) -> usize {
+        self.unkept * 3 / 4
+    }
+}
+
 /// Takes connections for ever, and runs `serve` for each in a task of its own.
 pub async fn accept<C: Standing, F: Future<Output: Send> + Send + 'static>(
     listener: TcpListener,

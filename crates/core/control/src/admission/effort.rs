@@ -16,7 +16,7 @@ const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 
 /// A node reports the least of this many samples, so a short peak, such as a failover, refuses
 /// nothing.
-const SAMPLES_KEPT: usize = 5;
+pub(super) const SAMPLES_KEPT: usize = 5;
 
 /// The other threads count for at most this share of what the edge and replica threads spend. Live matches cost them about
 /// a fifth, so any more comes from a flood of requests.
@@ -35,6 +35,8 @@ pub struct Reading {
     pub waiting: Duration,
     /// The thousandths of the edge threads that are short of packets at present.
     pub link: u64,
+    /// The packets a second that they are sending.
+    pub packets: u64,
     pub players: u64,
     pub spectators: u64,
 }
@@ -88,7 +90,7 @@ impl EffortMeter {
                 self.samples.pop_front();
             }
             let Reading { link, players, spectators, .. } = reading;
-            self.link.note(now, link, players, spectators);
+            self.link.note(now, link, players + spectators, reading.packets);
             let other = millicores(reading.other, last.other)
                 .min((edge + host) * OTHER_THREADS_PERCENT_MAX / 100);
             // A thread waits for a core, and fills its link, for its other work too.

@@ -81,8 +81,9 @@ impl Headroom {
 
     /// Where matches would stop if all that the cell has `held` showed in the efforts already, or 0 if those say too little.
     pub(super) fn if_all_were_measured(&self, held: u64) -> u64 {
+        // The percentage has been rounded down.
         match self.used_percent {
-            used @ MEASURABLE_FROM_PERCENT.. => held * STOP_AT_PERCENT / used,
+            used @ MEASURABLE_FROM_PERCENT.. => held * STOP_AT_PERCENT / (used + 1),
             _ => 0,
         }
     }

@@ -634,9 +634,7 @@ fn a_link_that_has_been_full_is_remembered_for_thirty_times_as_long() {
 #[test]
 fn a_link_is_not_taken_for_less_than_it_has_carried() {
     let calm = (10, 2000, 0, false);
-    let (carried, too_many) = ((10, 20_000, 0, false), (60, 21_000, 0, true));
-    assert_eq!(link_after(&[carried, (60, 2000, 0, true), calm]), 0);
-    assert_eq!(link_after(&[carried, too_many, (60, 2000, 0, true), calm]), 95);
+    assert_eq!(link_after(&[(10, 20_000, 0, false), (60, 2000, 0, true), calm]), 100);
     assert_eq!(link_after(&[(60, 2000, 18_000, true), calm]), 100, "a crowd had filled it");
     assert_eq!(link_after(&[(60, 200, 0, true), (10, 200, 0, false)]), 0);
 }
@@ -663,4 +661,24 @@ fn a_link_that_a_flood_had_filled_takes_as_many_players_as_before() {
     let calm = (600, 5000, 0, false);
     let link = link_after(&[calm, (120, 5000, 0, true), calm]);
     assert!(link < 500, "a flood is remembered as the link's limit");
+}
+
+/// The cell refuses matches during the shortage, so it has fewer players afterwards.
+#[test]
+fn a_shortage_is_remembered_only_if_the_node_sends_nearly_as_much_as_ever() {
+    let link_after_sending = |while_short| {
+        let (mut meter, mut at, mut share) = (EffortMeter::default(), Time::ZERO, 0);
+        for (players, packets, link) in
+            [(5000, 50_000, 0), (4900, while_short, 1000), (4000, 40_000, 0)]
+        {
+            for _ in 0..120 {
+                at += Duration::from_secs(1);
+                share = meter
+                    .measure(at, || Reading { at, players, packets, link, ..Reading::default() })
+                    .link;
+            }
+        }
+        share
+    };
+    assert_eq!([41_000, 17_000].map(link_after_sending), [800, 0]);
 }

@@ -13,7 +13,7 @@ fn await_metric(lab: &Lab, hosts: &[u32], name: &str, total: u32) {
     until(&format!("{name} is {total}"), || (sum() == Some(total.into())).then_some(()));
 }
 
-/// Makes a request that a full cell must refuse. A host decides alone if the coordinator takes
+/// Makes a request that a full cell must refuse. A host may decide alone if the coordinator takes
 /// 250 ms, as it may on a busy machine, so only an answer that was that slow may admit it.
 fn first_refusal(request: impl Fn() -> Answer) -> Answer {
     const COORDINATOR_TIMEOUT: Duration = Duration::from_millis(250);

@@ -164,6 +164,28 @@ fn a_slow_request_beyond_its_keys_share_of_connections_is_answered() {
     assert_eq!(&status, b"HTTP/1.1 201");
 }
 
+#[test]
+fn more_requests_than_a_node_has_places_for_are_each_answered() {
+    let lab = Lab::new(false).with_cell("");
+    let key = format!("Authorization: Bearer {}", client(&lab, Scope::Matchmaker).key);
+    let head = format!(
+        "POST /v1/matches HTTP/1.1\r\nHost: a\r\n{key}\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n"
+    );
+    let begin = |_| {
+        let (mut socket, mut start) = (TcpStream::connect(lab.servers[&1].api).unwrap(), [0; 25]);
+        socket.write_all(head.as_bytes()).and_then(|()| socket.read_exact(&mut start)).unwrap();
+        (!start.starts_with(b"HTTP/1.1 503")).then_some(socket)
+    };
+    let in_progress = Vec::from_iter((0..Descriptors::shares().api * 3 / 4).filter_map(begin));
+    assert!(in_progress.len() >= Descriptors::shares().api.min(1024) * 7 / 16);
+    for mut socket in in_progress {
+        socket
+            .write_all(b"[[")
+            .and_then(|()| socket.read_exact(&mut [0; 12]))
+            .expect("it is answered");
+    }
+}
+
 /// If each held its slot until the frozen host was given up, the last would be refused for waiting too long.
 #[test]
 fn a_crowd_of_listings_does_not_queue_for_a_host_that_is_known_to_be_down() {
