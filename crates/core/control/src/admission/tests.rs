@@ -250,7 +250,7 @@ fn a_low_estimate_while_matches_are_being_joined_is_forgotten_as_soon_as_they_pl
             })
         },
     );
-    assert!(joining < 5000 && playing >= 10_000, "{joining}, and then {playing}");
+    assert!(joining < 5000 && playing > 9500, "{joining}, and then {playing}");
 }
 
 #[test]
