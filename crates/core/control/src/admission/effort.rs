@@ -16,7 +16,7 @@ const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 
 /// A node reports the least of this many samples, so a short peak, such as a failover, refuses
 /// nothing.
-pub(super) const SAMPLES_KEPT: usize = 5;
+const SAMPLES_KEPT: usize = 5;
 
 /// The other threads count for at most this share of what the edge and replica threads spend. Live matches cost them about
 /// a fifth, so any more comes from a flood of requests.

@@ -3,7 +3,6 @@
 //! A node learns that only by running short of packets, and its pacers forget it within seconds. Without a memory, a cell
 //! would stay at the load that fills all of its links, with nothing left for a failover.
 
-use crate::admission::effort::SAMPLES_KEPT;
 use ironfield_protocol::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -25,6 +24,9 @@ const IGNORED: Duration = REMEMBERED_FOR.saturating_mul(10);
 /// however few it sends, so its pacers cut back to a third. This share of its best rate tells the two apart.
 const OWN_FROM_PERCENT: u64 = 60;
 
+/// A rate counts as kept up once it has lasted for this many seconds.
+const KEPT_UP_FOR_S: usize = 5;
+
 #[derive(Default)]
 pub struct LinkMemory {
     /// The most clients that the node has served with no shortage. Its limit is never taken to be lower.
@@ -40,7 +42,7 @@ pub struct LinkMemory {
 impl LinkMemory {
     /// Takes the share of the edge threads that were short in one second, and the packets that they sent.
     pub fn note(&mut self, now: Time, link: u64, clients: u64, packets: u64) {
-        if self.sending.len() == SAMPLES_KEPT {
+        if self.sending.len() == KEPT_UP_FOR_S {
             self.sending.pop_front();
         }
         self.sending.push_back(packets);
