@@ -36,15 +36,12 @@ pub struct Load {
     /// How many spectators have begun to watch there since it started.
     #[serde(default, with = "OptionalSince::<2>")]
     pub spectators_arrived: u64,
-<<<<<<< HEAD
     /// Shunning goes by this, which counts all of a node's work.
     #[serde(default, with = "OptionalSince::<5>")]
     pub processors: ProcessorUse,
-=======
     /// The limit that it keeps for its cell's seats' turns a second, if it is a host and the cell is not idle.
     #[serde(default, with = "OptionalSince::<5>")]
     pub seat_turns_max: Option<u64>,
->>>>>>> ready/admission
 }
 
 /// The most that one node takes.

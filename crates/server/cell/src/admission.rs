@@ -320,11 +320,8 @@ impl CellMonitor {
             socket_clients: edge.socket_clients as u64,
             spectator_packets: edge.spectator_packets as u64,
             spectators_arrived: edge.spectators_arrived,
-<<<<<<< HEAD
             processors: *self.processors.lock().unwrap(),
-=======
             seat_turns_max: core.and(self.limit.lock().unwrap().kept()),
->>>>>>> ready/admission
             groups,
         }
     }
