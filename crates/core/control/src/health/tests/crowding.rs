@@ -42,7 +42,7 @@ fn health_waits_until_a_restarted_host_of_a_full_cell_has_players_again() {
 
 #[test]
 fn health_does_not_wait_for_players_in_a_quiet_cell_nor_for_ever() {
-    assert!(passes_with([0, 1500, 1500]));
+    assert!(passes_with([0, 3000, 3000]));
     assert!(passes_with([3400, 4300, 4300]));
     let mut cell = cell_with([0, 6000, 6000]);
     cell.reports[0].status.uptime_s = 180;
@@ -57,4 +57,13 @@ fn a_drain_waits_for_them_too_unless_it_moves_nobody_or_ends_a_decommission() {
     core(&mut cell, 1).hosts[1].health = ironfield_core_host::Health::GivenUp;
     assert_eq!(waits(&cell), [false, false, true]);
     assert_eq!(waits(&cell_with([4000; 3])), [false; 3]);
+}
+
+#[test]
+fn a_host_that_is_added_to_a_cell_with_room_is_not_waited_for() {
+    let mut cell = cell_with([4000; 3]);
+    let mut new = cell_with([0; 3]).reports.remove(0);
+    new.status.info.id = NodeId(4);
+    cell.reports.push(new);
+    assert_eq!(crate::health::crowding::players_have_returned(&cell), []);
 }
