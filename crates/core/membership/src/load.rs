@@ -39,6 +39,9 @@ pub struct Load {
     /// Shunning goes by this, which counts all of a node's work.
     #[serde(default, with = "OptionalSince::<5>")]
     pub processors: ProcessorUse,
+    /// The limit that it keeps for its cell's seats' turns a second, if it is a host and the cell is not idle.
+    #[serde(default, with = "OptionalSince::<5>")]
+    pub seat_turns_max: Option<u64>,
 }
 
 /// The most that one node takes.

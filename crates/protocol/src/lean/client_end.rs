@@ -6,9 +6,11 @@ use super::history::History;
 use super::item::{Item, Payload};
 use crate::client::Action;
 use crate::frame::Malformed;
-use crate::limits::{INPUT_BYTES_MAX, TURN_BYTES_MAX};
+use crate::limits::{INPUT_BYTES_MAX, SMALL_MATCH_SEATS, TURN_BYTES_MAX};
+use crate::short_bytes::InputBytes;
 use crate::turn::{self, Input, Turn, TurnWriter};
 use crate::{InputSeq, Link, Seat, TurnNumber};
+use ironfield_prefetch as prefetch;
 use std::collections::VecDeque;
 
 const BAD: Malformed = Malformed::BadMessage;
@@ -23,7 +25,7 @@ pub struct ClientEnd {
     /// For each seat that has had an input, its last one's number and its last payloads.
     senders: Vec<Option<(InputSeq, History)>>,
     /// The inputs that were sent on the connection, until it brings them or a later one.
-    sent: VecDeque<(InputSeq, Box<[u8]>)>,
+    sent: VecDeque<(InputSeq, InputBytes)>,
     edges_reader: ActionReader,
 }
 
@@ -31,6 +33,15 @@ impl ClientEnd {
     /// Begins a connection that has been given this seat, or none.
     pub fn new(seat: Option<Seat>) -> ClientEnd {
         ClientEnd { seat, ..ClientEnd::default() }
+    }
+
+    /// Starts to load what the next turn will use, or the next input if it `may_send`.
+    pub fn prefetch(&self, may_send: bool) {
+        if may_send {
+            return prefetch::end_of_ring(self.sent.as_slices());
+        }
+        prefetch::value(&self.senders[..self.senders.len().min(SMALL_MATCH_SEATS.into())]);
+        self.sent.front().into_iter().for_each(prefetch::value);
     }
 
     /// Appends the frame of an action.
@@ -47,6 +58,11 @@ impl ClientEnd {
     pub fn note(&mut self, turn: &Turn) {
         turn.inputs().for_each(|input| self.note_input(input));
         self.last = Some((turn.number(), turn.link()));
+    }
+
+    /// The link to which `rebuild` will chain the next turn.
+    pub fn last_link(&self) -> Option<Link> {
+        self.last.map(|(_, link)| link)
     }
 
     /// Replaces `out` with the saved turn that a lean one stands for. After an error the connection is of no use.
