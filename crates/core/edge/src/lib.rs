@@ -48,6 +48,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use upstream::{connection, routing, verdicts};
 
+/// One thread cannot serve more matches than this in time.
+const FEEDS_RESERVED_MAX: usize = 16_384;
+
 /// The whole state of one edge thread. Each module of this crate adds the methods for one subject.
 pub struct Edge {
     settings: Settings,
@@ -119,7 +122,7 @@ impl Edge {
             sheddable: Duration::ZERO,
             sheddable_since: None,
             next_serial: u64::from(seed) << 16,
-            feeds: feed::Feeds::default(),
+            feeds: feed::Feeds::with_capacity(settings.clients_max.min(FEEDS_RESERVED_MAX)),
             fan_out: feed::fan_out::FanOut::default(),
             pages: pages::Pages::new(settings.page_cache_bytes),
             snapshots: snapshots::Snapshots::new(settings.snapshot_cache_bytes),

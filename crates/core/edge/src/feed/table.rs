@@ -23,6 +23,12 @@ pub struct Feeds {
 }
 
 impl Feeds {
+    /// Reserves space for `count` feeds at once, as the table of connections does. A feed is large, and a failover
+    /// doubles their number in one pass.
+    pub fn with_capacity(count: usize) -> Feeds {
+        Feeds { feeds: Slab::with_capacity(count), ..Feeds::default() }
+    }
+
     pub fn len(&self) -> usize {
         self.feeds.len()
     }
