@@ -2,7 +2,7 @@
 
 **The problem.** 0.4 made a match-turn about 5% dearer, mostly for lean turns, and the burst over TLS nearly fills both the servers' cores and the bots'.
 
-**The result.** Six small changes take about 2% off an edge thread and 3% off the bots. Neither the wire nor a bot's checks have changed.
+**The result.** Six small changes take 1 to 5% off an edge thread, and 3 to 4% off the bots. Neither the wire nor a bot's checks have changed. We found nothing larger.
 
 ## How each change was measured
 
@@ -30,7 +30,44 @@ A switch that only the bots had once seemed to save the edges 0.8, so the true e
 | The same with hints for the second cache | | | +1.9 | +0.1 | no |
 
 In the last two runs, half of all hints were for the second cache, which cost the edges 2.0 over TLS and may have hidden some of the gains of prefetching.
+The burst's payloads are random, so an edge soon stops packing them. The prefetch of a seat's history was therefore not measured.
 A game has one session, whose memory is warm, so it gains less than a bot does.
+
+## All together, and huge pages
+
+Four cells ran at once on an otherwise idle machine with 32 cores, each with 2,000 matches. There was one run for each transport, of which 20 s were measured. Times are µs a match-turn.
+
+| | Build | Edges | Replicas | Bots | Servers' memory, MB | Bots' memory |
+|---|---|---|---|---|---|---|
+| TLS | 7da5f99f | 103.0 | 29.4 | 141.6 | 802 | 598 |
+| | d06fb3f1, before these changes | 104.5 | 30.7 | 144.3 | 807 | 594 |
+| | With them | 99.5 | 29.3 | 138.1 | 792 | 603 |
+| | And with `MIMALLOC_ALLOW_THP=2` | 99.0 | 27.1 | 132.6 | 1,002 | 829 |
+| UDP | 7da5f99f | 76.3 | 28.7 | 102.4 | 799 | 562 |
+| | d06fb3f1 | 77.4 | 28.8 | 103.8 | 812 | 569 |
+| | With the changes | 73.7 | 28.2 | 100.4 | 794 | 569 |
+| | And with huge pages | 72.1 | 25.3 | 93.9 | 1,071 | 801 |
+
+The replicas' code is the same in the second and third rows, so their 2 to 5% shows the noise, and the edges' 5% may be too high. The switches add up to 1 to 3% there.
+Nothing was pinned, and every cell's bots were up to 0.4 to 2.5 s late and counted hundreds of violations. We did not trace that. These runs say nothing of latency.
+
+Huge pages saved the servers 2 to 3% and the bots 4 to 6%, for 26 to 41% more memory. On this virtual machine the first touch of one took 5 ms, and 10 at worst, against 0.7 ms for as many small pages.
+The scene had no failover, in which a thread takes new memory quickly, so these runs do not justify turning them on.
+
+## Reordering a bot's work
+
+A bot's turn takes 8 to 9 µs outside the kernel. Loading its hundred or so cache lines is about a quarter of that, and no other function has over a fourteenth.
+We guessed that each system call pushes the bot's code out of the first cache, and so made a group's calls first. [The patch](cost-of-a-turn.patch) has that and three other switches, and applies to c561b3aa.
+
+| Change in the bots' whole time, per cent | TLS | UDP |
+|---|---|---|
+| All of a group's reads first, and then its steps | −0.2 | −1.8 |
+| Groups of 4 and not 8 | −0.7 | −0.6 |
+| On a turn, only the receiving half of the transport is prefetched | +2.2 | +1.4 |
+| All three | −1.8 | +0.3 |
+
+Those are one run each on an idle machine, with standard errors of 1.1 and 1.5. Groups of 24, and driving all of a group's sessions before any plays, showed no gain on a busy one, where the errors were 4.
+None was kept. What is left to try is to move a session's rarely used fields behind a pointer, which might save 4 to 5%.
 
 ## What a player's turn takes
 
@@ -53,7 +90,7 @@ These were counted in a network namespace of their own, with 2,000 matches. Play
 
 - Linux arms a timer to delay the acknowledgement of nearly every turn. The client's read then sends it, and the timer expires for nothing.
   Only [acknowledging at once](cpu.md) avoids the timer, and on loopback that moves more work to the edges than it saves them.
-- The largest symbol of an edge is the end of the kernel's sections without interrupts, at 7 to 8%. Most of that is telling the bots' pollers, which a real edge does not do.
+- The largest symbol of an edge is the end of the kernel's sections without interrupts, at 7 to 8%. We take most of that to be telling the bots' pollers, which a real edge does not do.
 - Not counting standbys' bytes every 5 s would save an edge about 0.4%, but the metric of egress would be wrong for longer. It was not built.
 - A UDP client's second read finds nothing. `recvmmsg` would save only the entry to the kernel, which we put at 1 to 2%. It was not built.
 
