@@ -226,7 +226,7 @@ impl Edge {
         let client = match &conn.state {
             ConnState::Admitted(client) => client,
             ConnState::Standby(_) if now - conn.heard_at >= PLAYER_SILENT_FOR_MAX => {
-                return Err((CloseReason::TimedOut, "a standby must send something every 5 s"));
+                return Err((CloseReason::TimedOut, "a standby must send something every 10 s"));
             }
             ConnState::Standby(_) => return self.visit_standby(now, id),
             ConnState::Unauthenticated { since, allowance }

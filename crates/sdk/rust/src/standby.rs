@@ -29,8 +29,12 @@ const LEAVE_ALONE_MS: Range<u64> = 15_000..35_000;
 /// doubles along with the wait above.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// An edge closes a standby that is silent for three times this.
-const PING_EVERY: Duration = Duration::from_secs(5);
+/// Pings are nearly all that an idle standby costs (journal/what-the-league-pays-for.md). An edge closes one after
+/// 15 s of silence, by when the client has given up a ping that was not answered.
+const PING_EVERY: Duration = Duration::from_secs(10);
+
+/// The same while the client waits to return home, since the answers show whether home is keeping up.
+const PING_HOME_EVERY: Duration = Duration::from_secs(5);
 
 /// How long a standby at home must have worked before the client moves there.
 const RETURN_HOME_MS: Range<u64> = 5000..20_000;
@@ -64,8 +68,8 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    fn deadline(&self) -> Time {
-        self.pinged_at + if self.awaits_answer { self.answer_timeout } else { PING_EVERY }
+    fn deadline(&self, ping_every: Duration) -> Time {
+        self.pinged_at + if self.awaits_answer { self.answer_timeout } else { ping_every }
     }
 }
 
@@ -285,18 +289,23 @@ impl Standby {
         (self.next_dial, self.return_home_at) = (Time::NEVER, Time::NEVER);
     }
 
+    fn ping_every(&self) -> Duration {
+        if self.return_home_at == Time::NEVER { PING_EVERY } else { PING_HOME_EVERY }
+    }
+
     pub fn deadline(&self) -> Time {
         let dial_at = self.better_edges().map(|edge| edge.not_before.max(self.next_dial)).min();
-        let deadlines = self.connections().map(Connection::deadline).chain(dial_at);
+        let deadlines = self.connections().map(|it| it.deadline(self.ping_every())).chain(dial_at);
         deadlines.fold(self.return_home_at, Time::min)
     }
 
     pub fn tick(&mut self, now: Time, ticket: &str, allowance: Duration, out: &mut Output) {
-        let is_silent = |it: &&Connection| it.awaits_answer && now >= it.deadline();
+        let ping_every = self.ping_every();
+        let is_silent = |it: &&Connection| it.awaits_answer && now >= it.deadline(ping_every);
         while let Some(id) = { self.connections().find(is_silent).map(|silent| silent.id) } {
             self.drop_connection(now, id, out);
         }
-        if let Some(ready) = self.ready.as_mut().filter(|ready| now >= ready.deadline()) {
+        if let Some(ready) = self.ready.as_mut().filter(|ready| now >= ready.deadline(ping_every)) {
             (ready.pinged_at, ready.awaits_answer) = (now, true);
             ready.answer_timeout =
                 ANSWER_TIMEOUT + path_allowance(ready.round_trip.unwrap_or_default());

@@ -25,7 +25,7 @@ const LINGER_MAX: Duration = Duration::from_secs(30);
 /// A client that has sent or heard nothing for this long asks for an acknowledgement, so that
 /// neither a NAT nor the server forgets it. A standby's pings come a little more often, and so make
 /// this unnecessary.
-const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(6);
+const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(11);
 
 /// How often a client asks again while it hears nothing.
 const KEEP_ALIVE_AGAIN_AFTER: Duration = Duration::from_secs(1);

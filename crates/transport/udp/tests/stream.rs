@@ -115,7 +115,7 @@ fn a_standby_that_has_never_lost_a_packet_repairs_its_first_ones_without_a_round
         wire.path.loss = 0.0;
         assert!(wire.until(ms(55), |wire| arrived(wire) > before));
     }
-    for since_ping_ms in [200, 1900, 4900] {
+    for since_ping_ms in [200, 1900, 4900, 9900] {
         let mut wire = connected(Path { jitter: ms(0), ..Path::internet(0.0) }, 1);
         stand_by(&mut wire, ms(1_800_000 + since_ping_ms));
         lose_first_copy(&mut wire, |wire| wire.player.unsent.extend(b"fetch"));
@@ -246,6 +246,19 @@ fn a_client_that_hangs_up_is_heard_out() {
     wire.wait(ms(100));
     assert_eq!(wire.edge.received, b"leave");
     assert_eq!(wire.server.closed(Handle(0)), Some(Closed::Finished));
+}
+
+#[test]
+fn an_idle_standby_costs_three_packets_a_ping_and_outlives_heavy_loss() {
+    let mut wire = connected(Path { round_trip: ms(2), ..Path::default() }, 1);
+    let packets = |wire: &Wire| wire.tally[UP].packets + wire.tally[DOWN].packets;
+    stand_by(&mut wire, ms(60_000));
+    let before = packets(&wire);
+    stand_by(&mut wire, ms(600_000));
+    assert_eq!(packets(&wire) - before, 3 * 60);
+    wire.path = Path::internet(0.1);
+    stand_by(&mut wire, ms(3_600_000));
+    assert_eq!([wire.client.closed(), wire.server.closed(Handle(0))], [None, None]);
 }
 
 #[test]

@@ -354,6 +354,25 @@ fn no_turn_is_late_during_a_pause() {
 }
 
 #[test]
+fn an_idle_standby_is_pinged_every_ten_seconds_and_one_at_home_every_five() {
+    fn pings_in(rig: &mut Rig, primary: usize, standby: usize, turns: u32) -> usize {
+        for _ in 0..turns {
+            rig.say(standby, ServerMessage::Alive);
+            rig.live(primary, 1);
+        }
+        let is_ping = |it: &&ClientMessage| matches!(it, ClientMessage::Ping { .. });
+        rig.conns[standby].messages().iter().filter(is_ping).count()
+    }
+    assert_eq!(pings_in(&mut with_standby(), PRIMARY, STANDBY, 610), 6);
+
+    let mut rig = Rig::with(Some(SEAT), true);
+    rig.hang_up(0);
+    rig.welcome(1);
+    assert_eq!(next_dial(&mut rig, 1), 1);
+    assert_eq!(pings_in(&mut rig, 1, 2, 51), 1);
+}
+
+#[test]
 fn a_standby_that_is_refused_or_stops_answering_is_replaced() {
     let mut rig = with_standby();
     assert_eq!(next_dial(&mut rig, PRIMARY), 3);

@@ -149,13 +149,13 @@ pub fn play_match<C: ClientEnd, S: ServerEnd>(
     played
 }
 
-/// Keeps a standby connection for `span`, as the SDK does: a ping every 5 s, which is answered.
+/// Keeps a standby connection for `span`, as the SDK does: a ping every 10 s, which is answered.
 pub fn stand_by<C: ClientEnd, S: ServerEnd>(wire: &mut Wire<C, S>, span: Duration) {
     let end = wire.now + span;
     while wire.now < end {
-        let next_ping = wire.now + ms(5000);
+        let next_ping = wire.now + ms(10_000);
         wire.player.unsent.extend([0; 3]);
-        wire.until(ms(5000), |wire| !wire.edge.received.is_empty());
+        wire.until(ms(10_000), |wire| !wire.edge.received.is_empty());
         wire.edge.unsent.append(&mut wire.edge.received);
         wire.wait(next_ping.min(end) - wire.now);
     }
