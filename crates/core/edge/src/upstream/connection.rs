@@ -58,6 +58,8 @@ pub struct Upstream {
     flushed_at: Time,
     pinged_at: Time,
     awaits_pong: bool,
+    /// When another host suspected this one, until it has answered a ping that was sent since.
+    pub suspected_at: Option<Time>,
     /// How many bytes have been flushed since the last ping that was answered, and how many of those
     /// went before the one that is not.
     unread_bytes: usize,
@@ -85,6 +87,7 @@ impl Upstream {
             flushed_at: now,
             pinged_at: now,
             awaits_pong: true,
+            suspected_at: None,
             unread_bytes: 0,
             bytes_before_ping: 0,
             slow_since: None,
@@ -140,7 +143,8 @@ impl Upstream {
             && now - self.fed_at >= SPARE_PING_EVERY
             && self.cut_off_since.is_none();
         let interval = if is_spare { SPARE_PING_EVERY } else { PING_EVERY };
-        let is_due = !self.awaits_pong && now - self.pinged_at >= interval;
+        let is_in_doubt = self.suspected_at.is_some_and(|at| self.pinged_at < at);
+        let is_due = !self.awaits_pong && (is_in_doubt || now - self.pinged_at >= interval);
         if is_due {
             (self.pinged_at, self.awaits_pong) = (now, true);
             self.bytes_before_ping = self.unread_bytes + self.out.len();
@@ -172,13 +176,15 @@ impl Upstream {
         true
     }
 
-    pub fn pong(&mut self, now: Time, connected: bool) {
+    /// Returns whether this answer shows a suspicion to be false. That of an earlier ping may have waited in a buffer.
+    pub fn pong(&mut self, now: Time, connected: bool) -> bool {
         self.slow_since = self.slow_since(now).filter(|_| self.is_pong_late(now));
         self.path.note_pong(now, now - self.pinged_at);
         self.awaits_pong = false;
         self.unread_bytes =
             self.unread_bytes.saturating_sub(std::mem::take(&mut self.bytes_before_ping));
         self.cut_off_since = if connected { None } else { self.cut_off_since.or(Some(now)) };
+        self.suspected_at.take_if(|&mut at| connected && self.pinged_at >= at).is_some()
     }
 
     /// Since when the host has been silent or cut off from its cell, if it is. Silence is counted

@@ -50,7 +50,9 @@ impl Edge {
                 return Ok(());
             }
             ToEdge::Pong { connected } => {
-                self.upstreams.entry(host).and_modify(|upstream| upstream.pong(now, connected));
+                if self.upstreams.get_mut(&host).is_some_and(|it| it.pong(now, connected)) {
+                    self.end_pushes(now, host);
+                }
                 return Ok(());
             }
             ToEdge::Paths { prompt, late } => {

@@ -130,6 +130,41 @@ fn a_thread_that_is_a_little_behind_holds_only_empty_turns() {
     assert_eq!([held(22, false), held(22, true)], [true, true]);
 }
 
+/// A standby whose player's first connection is at host 1, which the leader comes to suspect after `before`.
+fn suspecting_host_1(before: impl FnOnce(&mut Host)) -> (Rig, usize) {
+    let mut rig = Rig::new();
+    rig.player(7, 0);
+    let client = standby(&mut rig, seat(0));
+    rig.says(client, &ClientMessage::Watch { primary: node(1) });
+    rig.play(20);
+    before(&mut rig.hosts[1]);
+    rig.play(2);
+    rig.host_says(0, &ToEdge::Suspects { node: node(1) });
+    rig.wait_ms(20);
+    (rig, client)
+}
+
+#[test]
+fn a_push_ends_once_the_suspected_host_answers_and_the_player_can_still_fetch() {
+    let (mut rig, client) = suspecting_host_1(|_| {});
+    rig.play(9);
+    let pushed = rig.clients[client].turns();
+    assert!(!pushed.is_empty() && pushed.iter().all(|&turn| turn < 22), "{pushed:?}");
+    rig.says(client, &ClientMessage::Fetch { from: 12, until: 40 });
+    rig.wait_ms(5);
+    assert!(rig.clients[client].turns().ends_with(&run(12..31)));
+}
+
+#[test]
+fn a_push_goes_on_after_a_dead_hosts_last_answer_and_those_of_one_that_is_cut_off() {
+    let (mut dead, client) = suspecting_host_1(|host| host.silent = true);
+    dead.host_says(1, &ToEdge::Pong { connected: true });
+    for (mut rig, client) in [(dead, client), suspecting_host_1(|host| host.cut_off = true)] {
+        rig.play(8);
+        assert!(rig.clients[client].turns().ends_with(&run(22..30)));
+    }
+}
+
 #[test]
 fn a_player_can_fetch_the_turns_that_a_push_left_out() {
     let mut rig = Rig::new();
