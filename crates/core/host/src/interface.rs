@@ -6,6 +6,8 @@
 //! host has [`halted`](crate::Host::halted).
 
 use crate::api::call::{Call, CallId, Recording, Refusal, Reply};
+pub use crate::group::block::{Block, IndexedBlock};
+pub use crate::group::tail::NewBlocks;
 use crate::ids::{BatchNumber, EdgeId, SegmentId, SegmentNumber};
 use crate::storage::late_reports_job::{LateReportsError, LateReportsJob};
 use crate::storage::notes::Marker;
@@ -14,7 +16,7 @@ use ironfield_core_archive::{Piece, PieceName};
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::Urgency;
-use ironfield_protocol::{CellId, ClusterId, FoundingId, GroupId, MatchId, NodeId, TurnNumber};
+use ironfield_protocol::{CellId, ClusterId, FoundingId, GroupId, MatchId, NodeId};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -212,17 +214,6 @@ pub enum Effect {
     Reply(CallId, Result<Reply, Refusal>),
 }
 
-/// One room's part of a segment.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Block {
-    pub room: MatchId,
-    pub first: TurnNumber,
-    pub count: u32,
-    /// `count` framed turns.
-    pub turns: Bytes,
-    pub reports: Bytes,
-}
-
 /// The bytes of a segment's file on one disk, and whether they failed their checksums.
 #[derive(Debug)]
 pub struct SegmentFile {
@@ -237,7 +228,7 @@ pub struct SegmentFile {
 pub enum Job {
     /// Write this segment durably, replacing any file of that name and retrying for as long as it
     /// takes.
-    WriteSegment { id: SegmentId, blocks: Vec<Block> },
+    WriteSegment { id: SegmentId, blocks: NewBlocks },
     /// Read this room's block from each of these segments of its group.
     Read { token: u64, room: MatchId, segments: Vec<SegmentNumber>, urgency: Urgency },
     /// Run [`LateReportsJob::run`](LateReportsJob::run). A room has at most one such job
@@ -348,7 +339,7 @@ pub enum Done {
     /// The blocks that were read, or the number of a segment that is damaged or missing.
     Read {
         token: u64,
-        blocks: Result<Vec<Block>, SegmentNumber>,
+        blocks: Result<Vec<IndexedBlock>, SegmentNumber>,
     },
     ReportsScanned {
         token: u64,

@@ -330,6 +330,10 @@ impl Cell {
         Some(self.hosts.get(&host)?.active_replicas().find(|it| it.group == id.group())?.log)
     }
 
+    pub fn replicas(&self, host: NodeId) -> impl Iterator<Item = inspect::ActiveReplica<'_>> {
+        self.hosts[&host].active_replicas()
+    }
+
     pub fn members(&self, host: NodeId, id: MatchId) -> Option<inspect::Members> {
         Some(self.log(host, id)?.possible_members())
     }
@@ -657,6 +661,7 @@ impl Cell {
         let Disk { segments, unreadable, damaged_room, .. } = self.disks.get_mut(&host).unwrap();
         let done = match job {
             Job::WriteSegment { id, blocks } => {
+                let blocks = blocks.sorted();
                 segments.insert(id, blocks);
                 Done::SegmentWritten(id)
             }
@@ -802,7 +807,8 @@ impl Cell {
                         .and_then(|all| all.iter().find(|it| it.room == room).cloned())
                         .ok_or(number)
                 };
-                Done::Read { token, blocks: numbers.into_iter().map(read).collect() }
+                let blocks: Result<_, _> = numbers.into_iter().map(read).collect();
+                Done::Read { token, blocks: blocks.map(IndexedBlock::of_each) }
             }
             Job::ScanReports { token, job } => {
                 let room = job.room;
