@@ -33,6 +33,9 @@ pub const PLAYER_SILENT_FOR_MAX: Duration = Duration::from_secs(16);
 /// heard. In a match that drops seats sooner than the limit above, it is disconnected as soon, but never before this.
 pub const PING_MISSED_AFTER: Duration = Duration::from_secs(8);
 
+/// A thread that has not ticked for this long was frozen.
+const FREEZE_MIN: Duration = Duration::from_secs(1);
+
 /// How long a spectator's socket may stay full before it is disconnected. A player would lose its seat,
 /// and shows by its pings that it is there.
 const BLOCKED_FOR_MAX: Duration = Duration::from_secs(30);
@@ -89,6 +92,7 @@ pub fn player_silence_max(feed: &Feed) -> Duration {
 #[derive(Default)]
 pub struct Sweep {
     started_at: Time,
+    awake_at: Option<Time>,
     next_conn: usize,
     next_feed: usize,
     /// How many clients it has asked to move off a slow path.
@@ -105,6 +109,7 @@ impl Edge {
         self.routing.is_cell_reachable =
             self.upstreams.values().any(|t| t.cell == home && t.failing_since(now).is_none());
         self.beats.awake(now);
+        self.discount_freeze(now);
         self.shed_if_shunned(now);
         self.follow_those_ahead(now);
         self.sweep_feeds(now, share(self.feeds.span()));
@@ -116,12 +121,28 @@ impl Edge {
                 self.scheduler.turn_writes,
                 self.routing.is_cell_reachable,
             );
-            self.sweep = Sweep { started_at: now, ..Sweep::default() };
+            self.sweep =
+                Sweep { started_at: now, awake_at: self.sweep.awake_at, ..Sweep::default() };
             self.expire(now);
             self.ask_about_leaderless_groups(now);
             self.tell_of_alternatives(now);
             self.rehome_players(now);
             self.revise_advice(now);
+        }
+    }
+
+    /// Takes the time since the last call out of every client's silence, if this thread was frozen and so could hear nobody.
+    /// It is then overloaded by all that has waited, and so are its hosts if they were frozen too.
+    pub(crate) fn discount_freeze(&mut self, now: Time) {
+        let gap = now - self.sweep.awake_at.unwrap_or(now);
+        self.sweep.awake_at = self.sweep.awake_at.max(Some(now));
+        if gap >= FREEZE_MIN {
+            self.advice.note_overloaded(now);
+            for id in (0..self.conns.span()).map(ConnId) {
+                if let Some(conn) = self.conns.get_mut_quietly(id) {
+                    conn.heard_at = now.min(conn.heard_at + (gap - SWEEP));
+                }
+            }
         }
     }
 

@@ -15,6 +15,7 @@ pub mod departures;
 pub mod disk_changes;
 pub mod failure_detector;
 pub mod formats;
+pub mod full_edges;
 pub mod incarnation;
 mod issued_ids;
 mod issuer;

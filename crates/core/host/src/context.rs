@@ -4,6 +4,7 @@ use crate::api::call::{Health, RecordWait};
 use crate::cell::Cell;
 use crate::cell::failure_detector::FailureDetector;
 use crate::cell::formats::Formats;
+use crate::cell::full_edges::FullEdges;
 use crate::cell::incarnation::Incarnation;
 use crate::cell::reach::Reach;
 use crate::cell::register::Register;
@@ -65,6 +66,7 @@ pub struct Context {
     pub cell: Cell,
     pub failure_detector: FailureDetector,
     pub reach: Reach,
+    pub full_edges: FullEdges,
     pub beats: BeatTimer,
     pub formats: Formats,
     pub segments: Segments,
@@ -112,6 +114,7 @@ impl Context {
             cell: Cell::new(&config),
             failure_detector: FailureDetector::new(config.failure_timeout, now),
             reach: Reach::default(),
+            full_edges: FullEdges::default(),
             beats: BeatTimer::default(),
             formats: Formats::new(config.format_max),
             segments: Segments::new(segments),

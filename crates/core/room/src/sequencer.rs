@@ -217,6 +217,11 @@ impl Sequencer {
         self.uploads.note_edge(now, seat, is_heard);
     }
 
+    /// Takes a seat's absence so far out of the time until it is dropped, since the servers are keeping it out.
+    pub fn excuse(&mut self, now: Time, seat: Seat) {
+        self.lifecycle.excuse(now, seat);
+    }
+
     /// Takes a copy of an input or a report that came through the player's standby, and not from the
     /// connection that holds the seat. An input counts only if it directly follows the seat's last
     /// one, so it can neither skip an input nor take the first number that a newly started client was told

@@ -285,6 +285,13 @@ impl Standby {
         (self.next_dial, self.return_home_at) = (Time::NEVER, Time::NEVER);
     }
 
+    /// Lets a dial that is due wait. An overloaded cell needs its handshakes for the players who have no connection.
+    pub fn put_off_dial(&mut self, now: Time) {
+        if now >= self.next_dial {
+            self.next_dial = now + self.some_ms(DIAL_AFTER_MS);
+        }
+    }
+
     pub fn deadline(&self) -> Time {
         let dial_at = self.better_edges().map(|edge| edge.not_before.max(self.next_dial)).min();
         let deadlines = self.connections().map(Connection::deadline).chain(dial_at);

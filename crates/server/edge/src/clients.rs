@@ -118,6 +118,9 @@ impl Clients {
             return;
         }
         for _ in 0..ACCEPT_BATCH {
+            if !edge.takes_a_socket(now) {
+                return;
+            }
             let (tcp, address, arrived) = match listener.accept(now) {
                 Ok(accepted) => accepted,
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => continue,
@@ -127,10 +130,13 @@ impl Clients {
                     return metrics::counter!("ironfield_edge_accept_errors_total").increment(1);
                 }
             };
+            let source = Source { ip: address.ip(), is_verified: true };
+            if !edge.lets_socket_in(now, arrived, source) {
+                continue;
+            }
             let round_trip = ironfield_server_net::round_trip(&tcp);
             match listener.stream(tcp, config).and_then(|stream| self.register(stream)) {
                 Ok(slot) => {
-                    let source = Source { ip: address.ip(), is_verified: true };
                     let id = self.add(now, arrived, slot, source, edge);
                     edge.note_round_trip(id, round_trip);
                 }

@@ -6,20 +6,38 @@ use mio::net::TcpListener;
 use socket2::SockRef;
 use std::io;
 
-/// How many connections may wait at a listener meanwhile. A client that UDP does not answer tries TLS too, and a
-/// long backlog would hold only those that have given up since.
+/// How many connections may wait at a listener meanwhile. A long backlog would hold only those that have given up since.
 const SHORT_BACKLOG: i32 = 8;
 
-/// Follows [`Edge::thinning`](ironfield_core_edge::Edge::thinning).
-pub fn set<'a>(
-    socket: &mut UdpSocket,
-    listeners: impl IntoIterator<Item = &'a TcpListener>,
+/// What the kernel has been told.
+#[derive(Default)]
+pub struct Thinning {
     halvings: u32,
-) -> io::Result<()> {
-    // The kernel takes the largest number for its own limit.
-    let backlog = if halvings > 0 { SHORT_BACKLOG } else { i32::MAX };
-    listeners.into_iter().try_for_each(|it| SockRef::from(it).listen(backlog))?;
-    filter(socket, halvings)
+    is_backlog_short: bool,
+}
+
+impl Thinning {
+    /// Follows [`Edge::wants_a_short_backlog`](ironfield_core_edge::Edge::wants_a_short_backlog).
+    pub fn set_backlogs<'a>(
+        &mut self,
+        listeners: impl IntoIterator<Item = &'a TcpListener>,
+        is_short: bool,
+    ) -> io::Result<()> {
+        if std::mem::replace(&mut self.is_backlog_short, is_short) == is_short {
+            return Ok(());
+        }
+        // The kernel takes the largest number for its own limit.
+        let backlog = if is_short { SHORT_BACKLOG } else { i32::MAX };
+        listeners.into_iter().try_for_each(|it| SockRef::from(it).listen(backlog))
+    }
+
+    /// Follows [`Edge::thinning`](ironfield_core_edge::Edge::thinning).
+    pub fn set_filter(&mut self, socket: &mut UdpSocket, halvings: u32) -> io::Result<()> {
+        if std::mem::replace(&mut self.halvings, halvings) == halvings {
+            return Ok(());
+        }
+        filter(socket, halvings)
+    }
 }
 
 /// Lets one in two to the power of `halvings` through, of the `Init`s that have no cookie. Other packets all pass.
@@ -72,7 +90,7 @@ mod tests {
         };
         let packets = [packet(INIT_KIND, 0), packet(INIT_KIND, 1), packet(ROUTED_KIND, 0)];
         for (halvings, least, most) in [(2, 1, 150), (0, 200, 200)] {
-            set(&mut socket, [], halvings).unwrap();
+            filter(&mut socket, halvings).unwrap();
             let (mut counts, began) = ([0; 3], std::time::Instant::now());
             for round in 1..=200 {
                 packets.iter().for_each(|packet| _ = client.send(packet).unwrap());

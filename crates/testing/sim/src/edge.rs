@@ -235,6 +235,10 @@ impl EdgeDriver {
 
     fn on_client(&mut self, socket: Socket, bot: usize, packet: Packet, world: &mut World) {
         if let Packet::Opened = packet {
+            // A real kernel would not answer. The caller finds out sooner here.
+            if self.is_backlog_full() {
+                return world.net.close(socket, &mut world.events);
+            }
             self.backlog.call(self.now, socket, bot);
         } else if let Some(&conn) = self.conns.get(&socket) {
             if matches!(packet, Packet::Closed) && self.core.hung_up(self.now, conn) {

@@ -155,7 +155,7 @@ fn ladder(index: u64, relief: Duration, rng: &mut Rng) -> MatchPlan {
 }
 
 impl Sim<'_> {
-    /// Sets the capacity for this moment, and checks that joins move and that everybody recovers.
+    /// Sets the capacity for this moment, and checks that nobody is dropped, joins move and everybody recovers.
     pub fn follow_overload(&mut self) {
         let (now, world) = (self.world.events.now, &mut self.world);
         let Some(Overload { resource, during, peak, usual }) = &world.scenario.load.overload else {
@@ -171,6 +171,10 @@ impl Sim<'_> {
                 .set_load(*resource, if during.contains(&elapsed) { *peak } else { *usual });
         }
         let (relief, oracle) = (Time::ZERO + during.end, &mut world.oracle);
+        let dropper = oracle.models.iter().position(|it| it.has_dropped_a_seat);
+        oracle.expect("overload", dropper.is_none(), || {
+            format!("match {dropper:?} has dropped an honest player")
+        });
         for checker in self.bots.iter().map(|bot| &bot.checker) {
             let stuck = checker.join_stuck_for(now);
             oracle.tally.peak("ms that a join was stuck at most", stuck.as_millis() as u64);

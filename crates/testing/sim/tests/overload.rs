@@ -6,8 +6,13 @@ use ironfield_sim::{
     Fault, Overload, Resource, Scenario, Tally, Target, Transport, repeat_command, run,
 };
 use script::{fault, ms};
+use std::ops::Range;
+use std::time::Duration;
 
 const SEEDS: u64 = 24;
+/// A stream stands for TLS and for WebSocket.
+const TRANSPORTS: [Transport; 2] = [Transport::Udp { loss: 0.0 }, Transport::Stream];
+const A_MINUTE: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(70);
 
 #[test]
 fn a_cell_recovers_within_ten_seconds_of_an_overload() {
@@ -21,22 +26,55 @@ fn a_cell_recovers_within_ten_seconds_of_an_overload() {
     assert!(total.get("datagrams dropped by a full link") > 0, "no link was ever full:\n{total}");
 }
 
+/// Three gateways whose players keep standbys, and which need `peak` times their processors `during` this time.
+fn short_of_time(transport: Transport, during: Range<Duration>, peak: f64, usual: f64) -> Scenario {
+    let is_fit = |it: &Scenario| {
+        let is_processor = |it: &Overload| it.resource == Resource::Processor;
+        it.transport == transport && it.load.overload.as_ref().is_some_and(is_processor)
+    };
+    let scenario = (0..).map(Scenario::with_overload).find(is_fit).unwrap();
+    let (faults, heal_at) = (Vec::new(), during.end + ms(14_000));
+    let mut scenario =
+        Scenario { hosts: 3, edges: vec![3, 4, 5], standbys: true, faults, heal_at, ..scenario };
+    scenario.matches.iter_mut().for_each(|plan| plan.spectators_at.clear());
+    scenario.load.overload = Some(Overload { resource: Resource::Processor, during, peak, usual });
+    scenario
+}
+
+/// The longest that a player waited for a turn. The run itself checks that nobody is dropped, and that all recover in time.
+fn longest_wait_ms(scenario: &Scenario) -> u64 {
+    let tally = run(scenario).unwrap_or_else(|violation| panic!("{violation}"));
+    assert!(tally.get("turns overdue at an edge") > 0, "no edge was ever full:\n{tally}");
+    assert!(tally.get("ms late at most, whatever the faults") < 2000, "{tally}");
+    tally.get("ms between turns at most, in an overload too")
+}
+
 #[test]
 fn every_player_goes_on_getting_turns_through_a_minute_with_half_of_the_time_that_it_needs() {
-    for transport in [Transport::Udp { loss: 0.0 }, Transport::Stream] {
-        let is_fit = |it: &Scenario| {
-            let is_processor = |it: &Overload| it.resource == Resource::Processor;
-            it.transport == transport && it.load.overload.as_ref().is_some_and(is_processor)
-        };
-        let scenario = (0..).map(Scenario::with_overload).find(is_fit).unwrap();
-        let (faults, heal_at) = (Vec::new(), ms(84_000));
-        let mut scenario = Scenario { standbys: true, faults, heal_at, ..scenario };
-        scenario.matches.iter_mut().for_each(|plan| plan.spectators_at.clear());
-        let overload = scenario.load.overload.as_mut().unwrap();
-        (overload.during, overload.peak) = (ms(10_000)..ms(70_000), 2.0);
-        let tally = run(&scenario).unwrap_or_else(|violation| panic!("{violation}"));
-        assert!(tally.get("turns overdue at an edge") > 0, "no edge was ever full:\n{tally}");
-        assert!(tally.get("ms late at most, whatever the faults") < 2000, "{tally}");
+    for transport in TRANSPORTS {
+        let wait_ms = longest_wait_ms(&short_of_time(transport, A_MINUTE, 2.0, 0.6));
+        assert!(wait_ms < 3000, "{wait_ms} ms, over {transport:?}");
+    }
+}
+
+#[test]
+fn nobody_is_dropped_though_an_edge_dies_in_that_minute() {
+    for transport in TRANSPORTS {
+        let faults = vec![fault(15_000, Fault::PowerLoss, Target::Machine(3), 55_000)];
+        let wait_ms =
+            longest_wait_ms(&Scenario { faults, ..short_of_time(transport, A_MINUTE, 2.0, 0.6) });
+        assert!(wait_ms < 20_000, "{wait_ms} ms, over {transport:?}");
+    }
+}
+
+#[test]
+fn a_cell_that_is_95_percent_busy_recovers_from_a_freeze_of_three_seconds() {
+    for transport in TRANSPORTS {
+        let freeze = |machine| fault(14_000, Fault::Freeze, Target::Machine(machine), 3000);
+        let scenario = short_of_time(transport, ms(14_000)..ms(17_000), 0.95, 0.95);
+        let wait_ms =
+            longest_wait_ms(&Scenario { faults: (0..6).map(freeze).collect(), ..scenario });
+        assert!(wait_ms < 3000 + 3000, "{wait_ms} ms, over {transport:?}");
     }
 }
 

@@ -4,6 +4,7 @@
 //! Advice costs no write of its own. It goes with a client's next one after each change.
 
 use crate::Edge;
+use crate::overload::scheduler::Class;
 use ironfield_protocol::client::ServerMessage;
 use ironfield_protocol::{NodeId, Time, frame};
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,9 @@ const CONGESTED_FOR: Duration = Duration::from_secs(2);
 
 /// An edge that has been short of time for this long is overloaded. No failover's burst lasts as long.
 const OVERLOADED_AFTER: Duration = Duration::from_secs(3);
+
+/// It is overloaded at once if an input is this overdue, since those go before all other work.
+const INPUTS_OVERDUE_MAX: Duration = Duration::from_millis(500);
 
 /// How long a node that a host suspects counts as down. By then gossip has shown whether it is.
 const SUSPECTED_FOR: Duration = Duration::from_secs(15);
@@ -41,6 +45,11 @@ impl Advice {
         now < self.congested_until
     }
 
+    pub fn note_overloaded(&mut self, now: Time) {
+        (self.congested_since, self.congested_until) =
+            (now - OVERLOADED_AFTER, now + CONGESTED_FOR);
+    }
+
     pub fn is_overloaded(&self, now: Time) -> bool {
         self.is_short_of_time(now)
             && self.congested_until - self.congested_since >= OVERLOADED_AFTER + CONGESTED_FOR
@@ -66,6 +75,9 @@ impl Edge {
             self.advice.congested_since = now;
         }
         self.advice.congested_until = now + CONGESTED_FOR;
+        if self.scheduler.is_overdue(now - INPUTS_OVERDUE_MAX, Class::Input) {
+            self.advice.note_overloaded(now);
+        }
     }
 
     /// Whether a node has only just fallen silent, so that its clients are about to call.

@@ -66,6 +66,8 @@ impl Edge {
 
     /// Gives up whatever place the connection holds.
     pub(crate) fn release(&mut self, now: Time, id: ConnId) {
+        // A driver may find a connection broken before its first tick after a freeze.
+        self.discount_freeze(now);
         self.release_standby(id);
         let Some(conn) = self.conns.get_mut(id) else { return };
         if let Some(account) = conn.account.take() {

@@ -97,6 +97,10 @@ impl Gate {
         self.addresses.get(&subscriber(source)).map_or(0, |it| it.waiting.len())
     }
 
+    pub fn has_any_of(&self, source: Source) -> bool {
+        self.addresses.get(&subscriber(source)).is_some_and(|it| it.len() > 0)
+    }
+
     /// Gives a place to a connection that called at `arrived`. Returns false, and gives none, if
     /// its address is at its limit.
     pub fn enter(&mut self, arrived: Time, conn: ConnId, source: Source) -> bool {

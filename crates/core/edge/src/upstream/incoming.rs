@@ -299,7 +299,7 @@ impl Edge {
         if turn.number() > feed.ring.next() || turn.number() == TurnNumber::MAX {
             return Err(Malformed::BadMessage);
         }
-        feed.push(now, turn, &self.conns);
+        feed.push(now, turn, &self.conns, self.advice.is_short_of_time(now));
         self.counts.turns_received += 1;
         let is_only_watched = !feed.views.is_empty() && feed.players().next().is_none();
         self.turns_for_spectators += u64::from(is_only_watched);

@@ -100,6 +100,9 @@ impl Host {
                 self.tell_of_shunned(edge);
             }
             Ok(ToHost::Beats { beats, player_turns, .. }) => {
+                if let Some(Origin::Node(node)) = cx.feeds.origin_of(edge) {
+                    cx.full_edges.on_report(cx.now, node, beats, player_turns);
+                }
                 self.on_edge_beats(edge, beats, player_turns)
             }
             Ok(ToHost::Late) => {

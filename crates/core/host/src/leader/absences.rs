@@ -1,9 +1,10 @@
 //! Notes in a match's timeline who has connected, and who has lost their connection, was waited for or was dropped.
+//! An absence that the servers began does not count towards a drop while they are too full to end it.
 
 use crate::group::command::Slot;
 use crate::group::state::Hosted;
 use crate::leader::absentees::Gone;
-use crate::leader::state::Leading;
+use crate::leader::state::{Leading, Led};
 use crate::leader::subscribers::Subscribers;
 use crate::timeline::note::{Absence, Arrival, Comeback, Note};
 use ironfield_protocol::format::Needs;
@@ -16,6 +17,12 @@ const GOODBYE_SAVED_WITHIN_MS: u64 = 300;
 
 /// An edge reports a silence that is longer than this, so a longer wait for a hash is no sign of a dead line.
 const UNSEEN_GAP_MAX: Duration = Duration::from_secs(8);
+
+/// Only so much of an absence can be excused, however long the edges stay full. A flood may be what fills them.
+const EXCUSED_FOR_MAX_MS: u64 = 120_000;
+
+/// A connection that ends this soon, while the edges are full, was probably given up before its `Welcome` came.
+const NEW_CONNECTION_FOR: Duration = Duration::from_secs(20);
 
 /// How a seat came to have no connection.
 #[derive(Clone, Copy)]
@@ -111,12 +118,14 @@ impl Leading<'_> {
         let turn = hosted.room.turns().saturating_sub(silent_turns);
         let turn = turn.max(hosted.room.reported_turn(seat).map_or(0, |it| it + 1));
         let place = &led.subscribers.places[seat];
+        let is_new = led.period * turn.saturating_sub(place.came_at) < NEW_CONNECTION_FOR;
         let mut absence = Absence {
             from_ms: now_ms.saturating_sub(silence.as_millis() as u64),
             turn,
             noticed_ms: now_ms,
             is_edge_at_fault: matches!(loss, Loss::EdgeLost)
-                || place.was_edge_lost_since(turn, hosted.room.spec()),
+                || place.was_edge_lost_since(turn, hosted.room.spec())
+                || is_new && self.cx.full_edges.keep_callers_out(self.cx.now),
             ..Absence::default()
         };
         let absentees = &mut led.subscribers.absentees;
@@ -222,6 +231,29 @@ impl Leading<'_> {
         }
         for (seat, absence, is_saved) in news {
             self.note_absence(hosted, seat, absence, is_saved);
+        }
+        self.excuse_absences(slot, hosted, now_ms);
+    }
+
+    /// Excuses the seats that have lost their connection through a server's fault, if the edges are full.
+    fn excuse_absences(&mut self, slot: Slot, hosted: &Hosted, now_ms: u64) {
+        let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot)
+        else {
+            return;
+        };
+        let timeline = self.cx.timelines.get(hosted.id);
+        for (&seat, Gone { absence, .. }) in &subscribers.absentees.gone {
+            // Only the timeline knows how an absence began under an earlier leader.
+            let line = timeline.and_then(|it| it.seats.get(seat.index()));
+            let noted = line.and_then(|it| it.troubles.absences.last());
+            let first = noted.filter(|it| absence.began_earlier && it.until_ms.is_none());
+            let Absence { is_edge_at_fault, from_ms, .. } = *first.unwrap_or(absence);
+            if is_edge_at_fault
+                && now_ms < from_ms + EXCUSED_FOR_MAX_MS
+                && self.cx.full_edges.keep_callers_out(self.cx.now)
+            {
+                sequencer.excuse(self.cx.now, seat);
+            }
         }
     }
 

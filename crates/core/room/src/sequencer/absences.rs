@@ -96,6 +96,14 @@ impl Absences {
         }
     }
 
+    /// Forgets all but `kept` of the seat's absence so far.
+    pub fn shorten(&mut self, seat: Seat, kept: Duration, now: Time) {
+        if self.of(seat, now) > kept {
+            self.seats[seat] = Stopwatch { from: now, earlier: kept };
+            self.unsaved.insert(seat);
+        }
+    }
+
     /// Saves what has changed for the seats that are `away`, when the match's `clock` has this reading.
     pub fn save(&mut self, away: SeatSet, clock: Duration, now: Time, record: &mut RecordBuilder) {
         let Some(needs) = Needs::met_by(record.format) else { return };

@@ -175,6 +175,13 @@ impl Lifecycle {
         }
     }
 
+    /// An excused seat still stops counting as connected, so that the match can pause for it.
+    pub fn excuse(&mut self, now: Time, seat: Seat) {
+        if !self.attached.contains(seat) {
+            self.absences.shorten(seat, RECONNECT_GRACE, now);
+        }
+    }
+
     /// Keeps a turn out of the [`REJOIN_DELAY`] if a seat in play could not have answered in it.
     fn discount_cut_off(&mut self, now: Time, state: &MatchState) {
         if self.cut_off.is_empty() || now > self.cut_off_until {

@@ -17,6 +17,9 @@ impl Session {
         {
             self.route.promote(now, standby, &self.ticket, Start::Turn(next), &mut self.out);
         }
+        if self.route.is_edge_overloaded(now) {
+            self.standby.put_off_dial(now);
+        }
         if self.route.is_free_to_move() {
             self.standby.tick(now, &self.ticket, self.route.allowance, &mut self.out);
         }

@@ -460,3 +460,39 @@ fn a_standby_that_is_accepted_during_an_attempt_takes_the_seat_when_that_fails()
     let is_hello = |it: &ClientMessage| matches!(it, ClientMessage::Hello { .. });
     assert!(rig.conns[STANDBY].messages().iter().any(is_hello));
 }
+
+#[test]
+fn a_congested_edge_may_be_silent_for_twice_as_long_as_it_has_lately_been() {
+    let is_hello = |message: &ClientMessage| matches!(message, ClientMessage::Hello { .. });
+    let has_moved = |rig: &Rig| rig.conns[STANDBY].messages().iter().any(is_hello);
+    let mut rig = with_standby();
+    rig.say(PRIMARY, ServerMessage::Advice { is_congested: true, down: Vec::new() });
+    for silent_ms in [800, 1400, 2500, 4500] {
+        rig.say(STANDBY, ServerMessage::Alive);
+        rig.wait(silent_ms / 2);
+        rig.say(STANDBY, ServerMessage::Alive);
+        rig.wait(silent_ms / 2);
+        assert!(!has_moved(&rig), "it fled from a silence of {silent_ms} ms");
+        rig.say(PRIMARY, ServerMessage::Alive);
+    }
+    for _ in 0..61 {
+        rig.say(STANDBY, ServerMessage::Alive);
+        rig.wait(100);
+    }
+    assert!(has_moved(&rig));
+}
+
+#[test]
+fn no_standby_is_dialled_while_the_edge_is_congested_and_slow() {
+    let mut rig = Rig::with(Some(SEAT), true);
+    rig.welcome(PRIMARY);
+    rig.live(PRIMARY, 1);
+    rig.say(PRIMARY, ServerMessage::Advice { is_congested: true, down: Vec::new() });
+    for _ in 0..50 {
+        rig.wait(500);
+        rig.live(PRIMARY, 1);
+    }
+    assert_eq!(rig.conns.len(), 1);
+    rig.say(PRIMARY, ServerMessage::Advice { is_congested: false, down: Vec::new() });
+    assert_eq!(next_dial(&mut rig, PRIMARY), 2);
+}

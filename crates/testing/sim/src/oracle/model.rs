@@ -80,6 +80,7 @@ pub struct MatchModel {
     /// The seats in play after the newest turn, and after each turn that asked for a snapshot.
     playing: SeatSet,
     pub electorates: BTreeMap<TurnNumber, SeatSet>,
+    pub has_dropped_a_seat: bool,
     /// The seat that went out of play last, if it left and nobody has been in play since.
     pub left_last: Option<Seat>,
     /// Each snapshot that a client received.
@@ -127,6 +128,7 @@ impl MatchModel {
             vouches: Vec::new(),
             playing: SeatSet::EMPTY,
             electorates: BTreeMap::new(),
+            has_dropped_a_seat: false,
             left_last: None,
             served: Vec::new(),
             flags: Vec::new(),
@@ -260,7 +262,10 @@ impl MatchModel {
                     self.playing.insert(seat);
                     self.left_last = None;
                 }
-                Event::Left { seat } | Event::Dropped { seat } => self.playing.remove(seat),
+                Event::Left { seat } | Event::Dropped { seat } => {
+                    self.has_dropped_a_seat |= matches!(event, Event::Dropped { .. });
+                    self.playing.remove(seat);
+                }
                 Event::SnapshotDue => _ = self.electorates.insert(turn.number(), self.playing),
                 _ => {}
             }

@@ -90,6 +90,12 @@ impl Pace {
         period: Duration,
         tally: &mut Tally,
     ) -> Verdict {
+        if !self.excused.is_empty() {
+            tally.peak(
+                "ms between turns at most, in an overload too",
+                (to - from).as_millis() as u64,
+            );
+        }
         let late = self.unexcused(from, to).saturating_sub(period);
         tally.add("turns that were over 250 ms late", u64::from(late > QUIET));
         tally.peak("ms late at most, whatever the faults", late.as_millis() as u64);
