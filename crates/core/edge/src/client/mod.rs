@@ -3,6 +3,8 @@
 pub mod advice;
 pub mod alternatives;
 pub mod conn;
+mod draining;
+pub mod exodus;
 mod greeting;
 mod incoming;
 mod joining;
