@@ -1,7 +1,7 @@
 //! A group's *live copy*: what the store keeps of its unarchived matches, in case their whole cell is lost.
 //!
 //! The copy consists of *pieces*. A piece has the turns of one of the group's segments, or a list of the group's
-//! matches, or both. The newest list says which segments count.
+//! matches, or both. The newest list says which segments count. An older one is kept until a segment has its last turns.
 //!
 //! ```text
 //! "IFLIVECP" | version: 1 | Zstandard(a frame of JSON, then two frames for each block: its match and its turns) | BLAKE3

@@ -9,9 +9,12 @@ use crate::ending::Ending;
 use crate::feed::Batch;
 use crate::name::Name;
 use crate::piece::{Listed, Piece, PieceName};
+use bytes::Bytes;
 use ironfield_protocol::api::{FeedEvent, MatchStatus};
 use ironfield_protocol::replay::{Header, Replay};
-use ironfield_protocol::{CellId, CutOff, CutOffReason, Digest, GroupId, MatchId, frame};
+use ironfield_protocol::{
+    CellId, CutOff, CutOffReason, Digest, GroupId, MatchId, TurnNumber, frame,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A host holds this many bytes of turns at once, or one match that is larger.
@@ -25,6 +28,8 @@ const BATCH_BYTES_MAX: usize = 4 << 20;
 pub struct Rescue {
     matches: Vec<(Listed, Replay)>,
     bytes: u64,
+    /// The tails in older lists, by how many turns each vouches for. They stand in for segments that were never stored.
+    older_tails: BTreeMap<MatchId, BTreeMap<TurnNumber, Bytes>>,
 }
 
 impl Rescue {
@@ -48,7 +53,12 @@ impl Rescue {
         let by_segment = stored.iter().filter_map(|&name| Some((name.segment?, name)));
         let mut wanted = BTreeMap::from_iter(by_segment);
         wanted.retain(|segment, _| self.matches.iter().any(|it| it.0.segments.contains(segment)));
-        wanted.into_values().collect()
+        let mut wanted = Vec::from_iter(wanted.into_values());
+        if !self.with_gaps(stored).is_empty() {
+            let read = BTreeSet::from_iter(wanted.iter().copied());
+            wanted.extend(stored.iter().filter(|it| it.list.is_some() && !read.contains(it)));
+        }
+        wanted
     }
 
     /// The matches that need a segment which is not `stored`. An earlier rescue may have archived and deleted it.
@@ -77,15 +87,23 @@ impl Rescue {
                     && piece.name.segment.is_some_and(|it| listed.segments.contains(&it))
             };
             if let Some((listed, replay)) = self.matches.iter_mut().find(|it| is_its_own(&it.0)) {
-                extend(replay, turns, listed);
+                extend(replay, turns, listed.turns);
             }
+        }
+        let own = BTreeSet::from_iter(self.matches.iter().map(|it| it.0.status.id));
+        for older in piece.list.iter().filter(|it| own.contains(&it.status.id)) {
+            let tails = self.older_tails.entry(older.status.id).or_default();
+            tails.insert(older.turns, older.tail.clone());
         }
     }
 
     /// Each match's last status and its replay. One that had ended has no replay unless that is whole.
-    pub fn finish(self) -> impl Iterator<Item = (MatchStatus, Option<Replay>)> {
-        self.matches.into_iter().map(|(listed, mut replay)| {
-            extend(&mut replay, &listed.tail, &listed);
+    pub fn finish(mut self) -> impl Iterator<Item = (MatchStatus, Option<Replay>)> {
+        self.matches.into_iter().map(move |(listed, mut replay)| {
+            extend(&mut replay, &listed.tail, listed.turns);
+            for (turns, tail) in self.older_tails.remove(&listed.status.id).unwrap_or_default() {
+                extend(&mut replay, &tail, turns.min(listed.turns));
+            }
             let has_ended = listed.ending() == Ending::Result;
             let (mut status, turns) = (listed.status, replay.turn_count());
             let is_whole = turns == listed.turns;
@@ -103,9 +121,9 @@ impl Rescue {
 }
 
 /// A replay takes only the next turn of its hash chain, so none that it has, and none that follows a gap.
-fn extend(replay: &mut Replay, framed: &[u8], listed: &Listed) {
+fn extend(replay: &mut Replay, framed: &[u8], turns_max: TurnNumber) {
     for turn in frame::each(framed).map_while(Result::ok) {
-        if replay.turn_count() < listed.turns {
+        if replay.turn_count() < turns_max {
             replay.push(turn).ok();
         }
     }

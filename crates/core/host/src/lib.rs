@@ -53,10 +53,11 @@ pub use api::creation::{Creation, NewMatch, Recipient, Step};
 pub use api::keys::{CellState, KeyRequest, KnownCell, OtherKeys};
 pub use api::orders::{OrderAnswers, OrderCase, OrderFailure, listed};
 pub use api::removal::{Obstacle, RemovalCase};
+pub use group::idempotency::KEY_LIFE_S;
 pub use host::state::Host;
 pub use ids::*;
 pub use interface::*;
-pub use ironfield_core_archive::{Piece, PieceName, StoppedGroups};
+pub use ironfield_core_archive::{Listed, Piece, PieceName, StoppedGroups};
 pub use ironfield_core_room::ScanResult;
 pub use ironfield_core_room::{
     Announcement, Evidence, EvidenceId, EvidenceKind, Order, OrderError, Vacancy, heritable,

@@ -12,6 +12,7 @@ use ironfield_core_archive::{Piece, PieceName, Place};
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::{GroupId, Time};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, RangeBounds};
 use std::time::Duration;
 
 const JOBS_MAX: usize = 4;
@@ -199,8 +200,8 @@ impl Copy {
             (self.last_list, self.list_due) = (list, now + LIST_DUE_AFTER);
         }
         stored.extend(write.as_ref().map(|it| it.name));
-        let newest = stored.last().and_then(|it| it.list);
-        let is_unneeded = |name: &PieceName| original.can_spare(*name, newest);
+        let outdated = original.outdated_lists(stored);
+        let is_unneeded = |name: &PieceName| original.can_spare(*name, &outdated);
         // In this order the newest list goes last, so that an older one never takes its place.
         let delete = Vec::from_iter(stored.extract_if(.., is_unneeded).take(DELETES_MAX));
         if write.is_none() && delete.is_empty() {
@@ -219,16 +220,31 @@ impl Original<'_> {
         self.state.rooms().next().is_some()
     }
 
-    /// Whether no rescue can need this piece, given the `newest` list. That is so even if this leader has been deposed,
-    /// since it goes by what was committed, and spares nothing that is later than its own state.
-    fn can_spare(self, name: PieceName, newest: Option<Place>) -> bool {
+    /// The places of the lists that are no longer the newest, and whose last turns are in no segment that the store lacks.
+    fn outdated_lists(
+        self,
+        stored: &BTreeSet<PieceName>,
+    ) -> impl RangeBounds<Option<Place>> + use<> {
+        let applied = Place::from(self.applied);
+        let newest = stored.iter().filter_map(|it| it.list).rfind(|&it| it <= applied);
+        let has = BTreeSet::from_iter(stored.iter().filter_map(|it| it.segment));
+        let last_missing = self.state.segments().into_iter().rfind(|&it| !has.contains(&it.into()));
+        // The checkpoint lacks a segment that is still being written.
+        let end_of = |it| self.checkpoint.segments.get(&it).map_or(applied, |&end| end.into());
+        (Bound::Excluded(last_missing.map(end_of)), Bound::Excluded(newest))
+    }
+
+    /// Whether no rescue can need this piece. That is so even if this leader has been deposed, since it goes by what was
+    /// committed, and spares nothing that is later than its own state.
+    fn can_spare(self, name: PieceName, outdated: &impl RangeBounds<Option<Place>>) -> bool {
         let is_empty = !self.has_matches();
         let is_done_with = |(term, count)| {
             let number = SegmentNumber { term, count };
             self.state.has_closed(number)
                 && (is_empty || !self.checkpoint.segments.contains_key(&number))
         };
-        let is_outdated = |at| at <= self.applied.into() && (is_empty || Some(at) < newest);
+        let is_outdated =
+            |at| at <= self.applied.into() && (is_empty || outdated.contains(&Some(at)));
         name.segment.is_none_or(is_done_with) && name.list.is_none_or(is_outdated)
     }
 }

@@ -114,6 +114,35 @@ fn an_outage_of_the_store_costs_no_turn_and_few_requests_and_is_made_up_for() {
 }
 
 #[test]
+fn a_rescue_takes_from_an_older_list_what_a_missing_segment_would_have_had() {
+    let mut cell = real_cell();
+    let older = create(&mut cell, NodeId(1), 0);
+    cell.archive_is_down = true;
+    cell.run_ms(100_000);
+    let (id, _) = cell.play();
+    assert_eq!(id.group(), older.group());
+    // Each list goes with a segment from before the match began, and the second names one that is missing.
+    let mut store_a_piece = || {
+        let stored = cell.segments_copied.len();
+        cell.archive_is_down = false;
+        while cell.segments_copied.len() == stored {
+            cell.run_ms(1);
+        }
+        cell.archive_is_down = true;
+        cell.run_ms(40_000);
+        rescued(&cell, id).unwrap().room.turns
+    };
+    let [first, second] = [store_a_piece(), store_a_piece()];
+    assert!(first > 0 && second == first, "{first} turns, and then {second}");
+
+    cell.archive_is_down = false;
+    cell.run_ms(5000);
+    assert!(most_lost_s(&mut cell, id, 5) <= 31);
+    let lists_alone = cell.pieces[&id.group()].keys().filter(|it| it.segment.is_none());
+    assert!(lists_alone.count() <= 1);
+}
+
+#[test]
 fn a_silent_store_gets_four_requests_from_a_host_and_delays_no_result() {
     let mut cell = Cell::configured(3, |it| it.rooms_per_group = 1);
     cell.swallows_copies = true;

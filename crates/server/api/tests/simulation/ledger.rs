@@ -5,7 +5,7 @@
 use crate::world::World;
 use bytes::Bytes;
 use futures_util::{FutureExt, TryStreamExt};
-use ironfield_core_host::{Piece, PieceName};
+use ironfield_core_host::{Listed, Piece, PieceName};
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::{GroupId, MatchId, TurnNumber, frame};
 use object_store::memory::InMemory;
@@ -40,12 +40,8 @@ impl Saved {
 #[derive(Clone, Copy, Default)]
 pub struct Copied {
     pub all: Saved,
-    /// The same without the last turns, which are in the list itself.
-    in_segments: Saved,
     /// How many turns it has, by its lists.
     played: TurnNumber,
-    /// Whether its group's newest list names a segment that is not stored.
-    is_behind: bool,
 }
 
 impl Copied {
@@ -63,8 +59,8 @@ pub struct Ledger {
     /// Every change that has reached the store, in that order.
     pub sent: Vec<Change>,
     pub copied: BTreeMap<MatchId, Copied>,
-    /// How many turns were in a list, and are in a segment that the next list has overtaken.
-    pub turns_dropped: TurnNumber,
+    /// How often a copy had some turns only in a list that was not its newest.
+    pub overtaken_lists: u32,
     /// Where the first write of each object is in `sent`.
     first_sent: BTreeMap<Path, usize>,
     /// Each piece as it was last written, so that it is decoded only once.
@@ -127,7 +123,7 @@ impl Ledger {
                 let (id, name) = (group.parse().unwrap(), PieceName::parse(name).unwrap());
                 let piece = after.map(|file| Piece::decode(id, name, file).unwrap().unwrap());
                 self.pieces.extend(piece.map(|it| (path.clone(), it)));
-                return self.review_copy(objects, cell, id, after.is_some());
+                return self.review_copy(objects, cell, id);
             }
             _ if before.is_none() => true,
             // The index can be made again. A token means something only to a host that is waiting for it.
@@ -157,19 +153,11 @@ impl Ledger {
         objects: &InMemory,
         cell: &str,
         group: GroupId,
-        is_write: bool,
     ) -> Result<(), String> {
         let copy = self.read_copy(&list(objects, &format!("live/{cell}/{group}")));
         for (&id, now) in copy.iter().filter(|_| !self.is_repeating) {
             let once = self.copied.entry(id).or_default();
-            once.in_segments = once.in_segments.and(now.in_segments);
             (once.all, once.played) = (once.all.and(now.all), once.played.max(now.played));
-            // This is the known bug of `a_list_that_is_stored_ahead_of_its_segments_drops_no_turns`.
-            if is_write && now.is_behind {
-                let left = once.in_segments.and(now.all);
-                self.turns_dropped += once.all.turns - left.turns;
-                once.all.turns = left.turns;
-            }
         }
         let archive = list(objects, &format!("replays/{cell}/{group}"));
         for (id, once) in self.copied.iter().filter(|it| it.0.group() == group) {
@@ -183,26 +171,26 @@ impl Ledger {
         Ok(())
     }
 
-    /// The matches of the newest list among these pieces, each with the turns before its first gap.
-    fn read_copy(&self, paths: &[Path]) -> BTreeMap<MatchId, Copied> {
+    /// The matches of the newest list among these pieces, each with the most turns that any list has before a gap.
+    fn read_copy(&mut self, paths: &[Path]) -> BTreeMap<MatchId, Copied> {
         let pieces = Vec::from_iter(paths.iter().map(|it| &self.pieces[it]));
         let segments =
             BTreeMap::from_iter(pieces.iter().filter_map(|it| Some((it.name.segment?, it))));
-        let list = pieces.iter().max_by_key(|it| it.name).map_or(&[][..], |it| &it.list);
-        let is_behind =
-            list.iter().flat_map(|it| &it.segments).any(|it| !segments.contains_key(it));
+        let turns_by = |listed: &Listed| {
+            let id = listed.status.id;
+            let block = |at| Some(&segments.get(at)?.blocks.iter().find(|it| it.0 == id)?.1);
+            let blocks = listed.segments.iter().map(block).chain([Some(&listed.tail)]);
+            let turns: usize = blocks.map_while(|it| Some(frame::each(it?).count())).sum();
+            listed.turns.min(turns as TurnNumber)
+        };
         let mut copy = BTreeMap::new();
-        for listed in list {
+        for listed in pieces.iter().max_by_key(|it| it.name).map_or(&[][..], |it| &it.list) {
             let MatchStatus { id, room, cut_off, .. } = &listed.status;
-            let block = |at| Some(&segments.get(at)?.blocks.iter().find(|it| it.0 == *id)?.1);
-            let saved = |tail| {
-                let blocks = listed.segments.iter().map(block).chain([tail]);
-                let turns: usize = blocks.map_while(|it| Some(frame::each(it?).count())).sum();
-                let has_result = room.phase.is_over() && cut_off.is_none();
-                Saved { has_result, turns: listed.turns.min(turns as TurnNumber) }
-            };
-            let (all, in_segments) = (saved(Some(&listed.tail)), saved(None));
-            copy.insert(*id, Copied { all, in_segments, played: listed.turns, is_behind });
+            let entries = pieces.iter().flat_map(|it| &it.list).filter(|it| it.status.id == *id);
+            let turns = entries.map(turns_by).max().unwrap().min(listed.turns);
+            self.overtaken_lists += u32::from(turns > turns_by(listed));
+            let all = Saved { has_result: room.phase.is_over() && cut_off.is_none(), turns };
+            copy.insert(*id, Copied { all, played: listed.turns });
         }
         copy
     }
