@@ -7,7 +7,7 @@
 use crate::admin::Admin;
 use futures_util::future::join_all;
 use ironfield_core_control::removal::{UNARCHIVED_EVIDENCE, last_files};
-use ironfield_core_host::{Call, Reply, Role};
+use ironfield_core_host::{Call, KEY_LIFE_S, Reply, Role};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, NodeInfo};
 use ironfield_server_archive::Lookup;
@@ -472,7 +472,7 @@ async fn ensure_nothing_is_lost(node: &Admin, cell: CellId, stage: &Stage) -> Re
     let question =
         CouldInherit { cell, bequests: bequests.clone(), is_forwarded: false, format: None };
     let why = match question.handle(node).await {
-        Ok(true) => return Ok(()),
+        Ok(true) => return ensure_keys_were_awaited(node, cell, bequests).await,
         Ok(false) => "it no longer has that archive, or now keeps replays less long".into(),
         Err(why) => format!("one of its hosts cannot say what it keeps: {why}"),
     };
@@ -481,4 +481,24 @@ async fn ensure_nothing_is_lost(node: &Admin, cell: CellId, stage: &Stage) -> Re
          `--accept-loss`",
         node.info.cell
     )))
+}
+
+/// A host of version 0.3 closes its cell without waiting for the idempotency keys, so the heir waits for them instead.
+/// Each host left one of the `bequests`, after the cell's last create.
+async fn ensure_keys_were_awaited(node: &Admin, cell: CellId, bequests: &[Bequest]) -> Result<()> {
+    let store = node.host()?.archive.store();
+    if store.hosts_checked_in(cell).await.map_err(failed)? >= bequests.len() {
+        return Ok(());
+    }
+    let tokens = Vec::from_iter(bequests.iter().map(|it| it.token));
+    let closed_for = store.age_of_tokens(cell, &tokens).await.map_err(failed)?;
+    match u64::from(KEY_LIFE_S).saturating_sub(closed_for.as_secs()).div_ceil(60) {
+        0 => Ok(()),
+        minutes => Err(nothing_changed(format_args!(
+            "cell {cell} was closed with a host of version 0.3, which does not wait for idempotency \
+             keys, so a retried create could make a second match; start the cell, and retire it in \
+             {minutes} minute(s) without closing it again. If your backend has stopped retrying, say \
+             `--accept-loss`, which loses nothing but those keys"
+        ))),
+    }
 }

@@ -7,6 +7,7 @@ use super::Store;
 use crate::{Result, layout};
 use futures_util::future::try_join_all;
 use ironfield_protocol::{CellId, NodeId};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +62,14 @@ impl Store {
     pub(crate) async fn check_ins(&self, cell: CellId) -> Result<Vec<CheckIn>> {
         let names = self.entries(layout::check_ins_path(cell)).await?;
         Ok(names.iter().filter_map(|name| CheckIn::parse(name)).collect())
+    }
+
+    /// How many hosts of `cell` have checked in, and were not removed since. A host of version 0.3 never checks in.
+    pub async fn hosts_checked_in(&self, cell: CellId) -> Result<usize> {
+        let mut check_ins = self.check_ins(cell).await?;
+        check_ins.sort_unstable_by_key(|it| it.serial);
+        let latest = BTreeMap::from_iter(check_ins.iter().map(|it| (it.host, it.run)));
+        Ok(latest.values().flatten().count())
     }
 
     pub(crate) async fn put_check_in(&self, check_in: CheckIn) -> Result<()> {

@@ -3,7 +3,11 @@
 
 use super::Store;
 use crate::{Result, layout};
+use anyhow::Context;
+use futures_util::TryStreamExt;
 use ironfield_protocol::CellId;
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 impl Store {
     fn token_path(&self, token: u64) -> String {
@@ -20,6 +24,24 @@ impl Store {
     pub async fn tokens(&self, cell: CellId) -> Result<Vec<u64>> {
         self.ensure_is_confirmed()?;
         self.numbers_in(layout::tokens_path(cell), "").await
+    }
+
+    /// How long ago the last of these tokens of `cell` was left, by the store's own clock.
+    pub async fn age_of_tokens(&self, cell: CellId, tokens: &[u64]) -> Result<Duration> {
+        let own = self.post_token().await?;
+        let now = self.date_of_tokens(self.cell, &[own]).await;
+        self.withdraw_token(Some(own)).await;
+        Ok(Duration::from_secs(now?.saturating_sub(self.date_of_tokens(cell, tokens).await?)))
+    }
+
+    async fn date_of_tokens(&self, cell: CellId, tokens: &[u64]) -> Result<u64> {
+        let folder = layout::tokens_path(cell);
+        let dates: BTreeMap<_, _> =
+            self.list_after(folder.clone(), String::new())?.try_collect().await?;
+        tokens.iter().try_fold(0, |last, token| {
+            let path = format!("{folder}/{token}");
+            Ok(last.max(*dates.get(&path).with_context(|| format!("{path} is missing"))?))
+        })
     }
 
     /// Leaves a new token in the store, whether or not that is the cell's.

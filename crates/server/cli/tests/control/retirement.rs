@@ -15,7 +15,7 @@ use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, MatchId};
 use serde_json::json;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 const LEAVING: [u32; 3] = [21, 22, 23];
 
@@ -185,6 +185,28 @@ fn a_cell_is_not_closed_while_a_group_may_be_gone_without_a_trace() {
         lab.run(21, "admin accept-damage --untraced");
         lab.run(11, "admin close-cell 2").status.success().then_some(())
     });
+}
+
+/// Such a host leaves the same record and tokens as one that was told to forget the keys, but it never checks in.
+#[test]
+fn a_cell_that_a_host_of_0_3_may_have_closed_is_retired_only_once_its_keys_have_expired() {
+    let (mut lab, _etcd) = two_cells("");
+    close_and_stop(&mut lab);
+    let files = |folder| disk::files(&lab.store.objects().join("cells/2").join(folder));
+    let of_host_23 = |it: &PathBuf| it.file_name().unwrap().to_string_lossy().starts_with("23.");
+    files("hosts").into_iter().filter(of_host_23).for_each(|it| std::fs::remove_file(it).unwrap());
+    let date_back = |minutes: u64| {
+        let date = SystemTime::now() - Duration::from_secs(60 * minutes);
+        for token in files("tokens") {
+            std::fs::File::open(token).unwrap().set_modified(date).unwrap();
+        }
+    };
+    for minutes in [0, 50] {
+        date_back(minutes);
+        assert_refused(&lab, "admin retire-cell 2", "does not wait for idempotency keys");
+    }
+    date_back(61);
+    lab.run_ok(11, "admin retire-cell 2");
 }
 
 #[test]
