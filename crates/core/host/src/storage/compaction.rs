@@ -132,8 +132,11 @@ impl Compaction {
             }
             consensus.compact(cool.index);
             state.cool(cool.number);
-            let unneeded =
-                |number| number <= cool.number && cool.needed.binary_search(&number).is_err();
+            // A segment of a later term than the group's own is left of a history that old disks have undone.
+            let unneeded = |number: SegmentNumber| {
+                number <= cool.number && cool.needed.binary_search(&number).is_err()
+                    || number.term > consensus.term()
+            };
             cx.segments.delete(consensus.group, &mut cx.out, unneeded);
             // A segment goes with its last room. But no room ends while its group is out of room.
             // All replicas trim together, which keeps their copies alike.
@@ -257,6 +260,18 @@ mod tests {
             let after = compactor.tick_after(WARM_FOR / 2);
             assert_eq!((after, compactor.deleted()), ((index, index), vec![0]));
         }
+    }
+
+    #[test]
+    fn a_segment_of_an_undone_history_is_deleted_though_its_term_is_later() {
+        let mut compactor = Compactor::new();
+        let undone = SegmentId { group: GROUP, number: SegmentNumber { term: 3, count: 7 } };
+        [undone, id(1)].into_iter().for_each(|it| compactor.rig.cx.segments.on_stored(it));
+        compactor.compact(0);
+        compactor.written(0);
+        compactor.tick_after(Duration::ZERO);
+        compactor.tick_after(WARM_FOR);
+        assert_eq!(compactor.deleted(), [0, 7]);
     }
 
     #[test]
