@@ -31,6 +31,11 @@ impl Room {
         self.state.roster.players.get(&seat).map(String::as_str)
     }
 
+    /// Whether the seat has been in a flag's minority, so that its game may reload the majority's world.
+    pub fn was_outvoted(&self, seat: Seat) -> bool {
+        self.state.outvoted().contains(seat)
+    }
+
     /// The newest turn for which the seat has reported a hash.
     pub fn reported_turn(&self, seat: Seat) -> Option<TurnNumber> {
         self.state.reported[seat]

@@ -53,7 +53,9 @@ impl Leading<'_> {
         let last = line.and_then(|it| it.troubles.arrivals.last());
         let played = hosted.room.reported_turn(seat);
         let lacks_world = starts_at.zip(played).is_some_and(|(first, played)| first <= played)
-            && last.is_some_and(|it| it.generation == generation);
+            && last.is_some_and(|it| it.generation == generation)
+            // An outvoted game connects again to load the majority's world, which is a stall only if it takes long.
+            && !hosted.room.was_outvoted(seat);
         if led.subscribers.places[seat].arrived.replace(generation) != Some(generation) {
             let player = hosted.room.player(seat).map(String::from);
             let arrival = Box::new(Arrival { generation, at_ms: now_ms, player });

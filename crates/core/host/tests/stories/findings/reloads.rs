@@ -49,7 +49,6 @@ fn is_line_blamed(reloads: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "a reload is reported as a lost connection")]
 fn a_reload_after_a_desync_is_no_lost_connection() {
     assert!(!is_line_blamed(false));
     assert!(!is_line_blamed(true), "a reload is reported as a lost connection");
