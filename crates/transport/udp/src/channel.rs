@@ -4,9 +4,10 @@
 use crate::Closed;
 use crate::lean::{self, BriefAck, Kind, Lean};
 use crate::loss::{LossCounter, Losses};
+use crate::overdue::Pace;
 use crate::parity;
 use crate::receiver::Receiver;
-use crate::redundancy::{PathHistory, Supply};
+use crate::redundancy::{PathHistory, ROUND_TRIP_MIN, Supply};
 use crate::sender::{Plan, Sender};
 use crate::wire::{
     Body, CONGESTED, Form, LAST, LOSSY, OVERHEAD_MAX, PACKET_MAX, RANGE_LEN_MAX, READS_LEAN,
@@ -102,6 +103,8 @@ pub struct Channel {
     last_sent: Time,
     /// When an acknowledgement must be sent, even in a packet of its own.
     ack_at: Time,
+    /// Only a client on a long path has one.
+    pace: Option<Box<Pace>>,
     path: PathHistory,
     losses: LossCounter,
     /// The flags of the last full header that was sent, apart from those about that packet alone.
@@ -129,6 +132,7 @@ impl Channel {
             last_sent: now,
             // The server opens the connection only when the client has used its keys.
             ack_at: if side == Side::Client { now } else { Time::NEVER },
+            pace: (side == Side::Client && round_trip >= ROUND_TRIP_MIN).then(Box::default),
             path: PathHistory::default(),
             losses: LossCounter::default(),
             announced_flags: 0,
@@ -343,6 +347,7 @@ impl Channel {
         };
         if self.receiver.through() > through {
             self.advanced_at = now;
+            self.pace.iter_mut().for_each(|it| it.on_data(now));
         }
         if let Err(why) = outcome {
             self.fail(why);
@@ -369,6 +374,9 @@ impl Channel {
                 self.path.note_losses(losses.outbound);
                 if !header.ack.ranges.is_empty() {
                     self.path.note_gap(now);
+                }
+                if !self.is_congested() {
+                    self.sender.notice_overdue(now, &header.ack);
                 }
             }
             Side::Client if header.flags & CONGESTED != 0 => self.set_supply(now, Supply::Short),
@@ -421,6 +429,12 @@ impl Channel {
         Ok(())
     }
 
+    /// When a client tells its server that a turn has not come.
+    fn overdue_at(&self) -> Time {
+        let is_of_use = || !self.is_congested() && self.sender.round_trip.least() >= ROUND_TRIP_MIN;
+        self.pace.as_ref().filter(|_| is_of_use()).map_or(Time::NEVER, |it| it.overdue_at())
+    }
+
     fn keep_alive_at(&self) -> Time {
         match self.side {
             Side::Server => Time::NEVER,
@@ -442,7 +456,8 @@ impl Channel {
             return Time::NEVER;
         }
         let ending = self.linger_until.min(self.newest.1 + SILENCE_MAX);
-        self.sender.deadline().min(self.ack_at).min(self.keep_alive_at()).min(ending)
+        let ack_at = self.ack_at.min(self.overdue_at());
+        self.sender.deadline().min(ack_at).min(self.keep_alive_at()).min(ending)
     }
 
     /// Replaces `plain` with the plaintext of packet `number`, and returns the form of header that
@@ -468,6 +483,12 @@ impl Channel {
         }
         if self.closed.is_some() {
             return None;
+        }
+        if now >= self.overdue_at()
+            && let Some(pace) = &mut self.pace
+        {
+            pace.on_reported(now, self.path.has_missed_a_packet(now));
+            self.ack_at = Time::ZERO;
         }
         let plan = self.plan(now, number)?;
         if plan.has_new_bytes {

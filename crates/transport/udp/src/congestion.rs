@@ -24,6 +24,8 @@ pub struct RoundTrip {
     floor: u64,
     variation: u64,
     is_latest_new: bool,
+    /// Whether only the handshake has been timed, which one lost packet makes several times as long.
+    is_a_guess: bool,
 }
 
 impl RoundTrip {
@@ -36,10 +38,15 @@ impl RoundTrip {
             floor: first,
             variation: first / 4,
             is_latest_new: false,
+            is_a_guess: true,
         }
     }
 
     pub fn sample(&mut self, sample: Duration) {
+        if self.is_a_guess && sample < self.smoothed() {
+            *self = RoundTrip::new(sample);
+        }
+        self.is_a_guess = false;
         let sample = sample.as_nanos() as u64;
         (self.least, self.latest, self.is_latest_new) = (self.least.min(sample), sample, true);
         self.variation = (self.variation * 3 + self.smoothed.abs_diff(sample)) / 4;
@@ -59,6 +66,11 @@ impl RoundTrip {
         Duration::from_nanos(self.latest)
     }
 
+    /// About the most by which a round trip differs from the usual one.
+    pub fn jitter(&self) -> Duration {
+        Duration::from_nanos(self.variation * 4)
+    }
+
     /// How far the latest sample was above the least, unless that has been taken already.
     pub fn take_queueing(&mut self) -> Option<Duration> {
         std::mem::take(&mut self.is_latest_new)
@@ -67,7 +79,7 @@ impl RoundTrip {
 
     /// Whether packets are waiting on the way, by more than jitter would explain.
     pub fn shows_a_queue(&self) -> bool {
-        self.floor > self.least + (self.least / 4).max(GRANULARITY)
+        self.floor > self.least + (self.least / 4).max(GRANULARITY).max(self.variation * 2)
     }
 
     /// How long to wait for an immediate acknowledgement before probing.
@@ -79,7 +91,7 @@ impl RoundTrip {
     /// been acknowledged.
     pub fn loss_threshold(&self) -> Duration {
         Duration::from_nanos(
-            self.smoothed + (self.smoothed / 4).max(self.variation * 2).max(MILLISECOND),
+            self.smoothed + (self.smoothed / 4).max(self.variation * 4).max(MILLISECOND),
         )
     }
 }
@@ -91,11 +103,13 @@ pub struct Window {
     /// When the window was last reduced. Packets sent before then belong to that loss, and do not
     /// change the window again.
     recovered: Option<Time>,
+    /// How much is usually in flight once all that was written has been sent, which is what the turns alone need.
+    at_rest: usize,
 }
 
 impl Window {
     pub fn new() -> Window {
-        Window { bytes: WINDOW_FIRST, threshold: usize::MAX, recovered: None }
+        Window { bytes: WINDOW_FIRST, threshold: usize::MAX, recovered: None, at_rest: 0 }
     }
 
     /// Grows the window for acknowledged bytes. It grows only while at least half of it is in use,
@@ -107,9 +121,17 @@ impl Window {
         }
     }
 
-    pub fn lost(&mut self, now: Time, sent: Time) {
+    /// Notes how much is in flight now that all that was written has been sent.
+    pub fn note_rest(&mut self, in_flight: usize) {
+        self.at_rest = (self.at_rest * 15 + in_flight) / 16;
+    }
+
+    /// Turns come at their match's rate whatever the window is, so one that is too small for them only makes them late.
+    /// They keep twice their usual room, up to the first window, unless the path `has_a_queue`.
+    pub fn lost(&mut self, now: Time, sent: Time, has_a_queue: bool) {
         if Some(sent) > self.recovered {
-            self.threshold = (self.bytes * 7 / 10).max(WINDOW_MIN);
+            let kept = if has_a_queue { 0 } else { (2 * self.at_rest).min(WINDOW_FIRST) };
+            self.threshold = (self.bytes * 7 / 10).max(kept.min(self.bytes)).max(WINDOW_MIN);
             (self.bytes, self.recovered) = (self.threshold, Some(now));
         }
     }
@@ -117,5 +139,17 @@ impl Window {
     /// Falls to the minimum window, because nothing is getting through.
     pub fn collapse(&mut self) {
         self.bytes = WINDOW_MIN;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_packet_of_the_handshake_does_not_delay_later_repairs() {
+        let mut round_trip = RoundTrip::new(Duration::from_millis(400));
+        round_trip.sample(Duration::from_millis(80));
+        assert!(round_trip.loss_threshold() <= Duration::from_millis(160));
     }
 }

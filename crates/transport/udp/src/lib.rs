@@ -17,6 +17,7 @@ mod client;
 mod congestion;
 mod lean;
 mod loss;
+mod overdue;
 mod packet_size;
 mod parity;
 mod receiver;

@@ -54,7 +54,7 @@ const RATE_PACKETS: f32 = 1024.0;
 /// Redundancy is added only if the round trip is at least this long. On a shorter path a
 /// retransmission is just as quick, and loss usually means an overloaded machine, which more
 /// packets would make worse.
-const ROUND_TRIP_MIN: Duration = Duration::from_millis(10);
+pub const ROUND_TRIP_MIN: Duration = Duration::from_millis(10);
 
 /// A stream that has had no new bytes for this long is idle. A standby is idle between its pings,
 /// and a connection that carries a running match never is.

@@ -7,6 +7,7 @@ use crate::Closed;
 use crate::cadence::{BRISK_GAP_MAX, Cadence};
 use crate::congestion::{RoundTrip, Window};
 use crate::lean::BriefAck;
+use crate::overdue::JITTER_MAX;
 use crate::packet_size::PacketSize;
 use crate::parity;
 use crate::receiver::{BUFFER_KEPT, RANGES_MAX};
@@ -121,6 +122,8 @@ pub struct Sender {
     lost: VecDeque<Range<u64>>,
     /// The highest packet number that the other end has acknowledged.
     arrived: u32,
+    /// When the latest of the flights that have arrived was sent.
+    arrived_sent: Time,
     /// The highest packet number that has been sent.
     numbered: u32,
     /// The last packet with new bytes, and the last whose bytes are of no use without the packet before it.
@@ -160,6 +163,7 @@ impl Sender {
             in_flight: 0,
             lost: VecDeque::new(),
             arrived: 0,
+            arrived_sent: Time::ZERO,
             numbered: 0,
             last_new: 0,
             last_dependent: 0,
@@ -278,6 +282,10 @@ impl Sender {
                 self.round_trip.sample((now - flight.sent).saturating_sub(held));
                 self.packet_size.arrived(now, flight.len());
             }
+            // A retransmission also leaves if its original arrives after all.
+            if flight.number <= ack.newest {
+                self.arrived_sent = self.arrived_sent.max(flight.sent);
+            }
             self.in_flight -= flight.cost();
             self.window.delivered(flight.cost(), flight.sent, in_flight);
             true
@@ -294,6 +302,20 @@ impl Sender {
         self.time_loss();
         self.cadence.note_ack();
         Ok(())
+    }
+
+    /// Takes the oldest packet for lost if this acknowledgement was made well after that was due. It goes by how long
+    /// the other end has had its newest packet, so an acknowledgement that was held up on its way here shows nothing.
+    pub fn notice_overdue(&mut self, now: Time, ack: &Ack) {
+        let Some(oldest) = self.flights.front().filter(|it| it.number > self.arrived) else {
+            return;
+        };
+        let made_at = self.arrived_sent + Duration::from_millis(ack.delay_ms.into());
+        let slack = JITTER_MAX.max(self.round_trip.jitter());
+        if made_at > oldest.sent + slack && !self.round_trip.shows_a_queue() {
+            // Until another has arrived, the path may be down, and is sent nothing more for this reason.
+            (self.loss_at, self.arrived_sent) = (now, Time::ZERO);
+        }
     }
 
     fn time_loss(&mut self) {
@@ -330,7 +352,7 @@ impl Sender {
             && let Some(flight) = self.flights.pop_front()
         {
             self.in_flight -= flight.cost();
-            self.window.lost(now, flight.sent);
+            self.window.lost(now, flight.sent, self.round_trip.shows_a_queue());
             self.packet_size.lost(now, flight.len());
             self.lost.push_back(flight.bytes());
             self.time_loss();
@@ -400,6 +422,9 @@ impl Sender {
         redundancy: Redundancy,
     ) -> Plan {
         let ends_burst = self.lost.is_empty() && self.sent == self.written();
+        if ends_burst {
+            self.window.note_rest(self.in_flight);
+        }
         if self.duplicate_at == Time::NEVER && self.had_ended_burst {
             self.burst_start = new.start;
         }

@@ -3,7 +3,7 @@
 mod support;
 
 use std::time::Duration;
-use support::play::{Match, play_match, quantile};
+use support::play::{Match, Played, play_match, quantile};
 use support::*;
 
 /// The bytes for each turn, the commands' p99 and the share of smooth minutes, over `sessions` of ten minutes.
@@ -82,4 +82,53 @@ fn jitter_does_not_cost_a_large_match_its_duplicates() {
     let mut delays: Vec<_> = (0..40).flat_map(played).collect();
     let [p99, longest] = [0.99, 1.0].map(|share| quantile(&mut delays, share));
     assert!(p99 <= ms(100) && longest <= ms(250), "{p99:?} and {longest:?}");
+}
+
+/// The most by which a run of turns took longer than their match's rate and 5%. P10 (keeps the rate) allows 250 ms.
+fn most_behind(played: &Played, game: Match) -> Duration {
+    let behind = played.gaps.iter().scan(Duration::ZERO, |behind, &gap| {
+        *behind = (*behind + gap).saturating_sub(game.period * 21 / 20);
+        Some(*behind)
+    });
+    behind.max().unwrap()
+}
+
+/// The seeds whose sessions break that promise.
+fn breaches(path: Path, game: Match, seconds: u64, sessions: u64) -> Vec<u64> {
+    let played = |seed| play_match(&mut Wire::new(path, seed), game, ms(1000 * seconds), 0);
+    (0..sessions).filter(|&seed| most_behind(&played(seed), game) > ms(250)).collect()
+}
+
+/// Once in a hundred sessions, a path's first loss takes both a turn and the packet that repeats it.
+#[test]
+fn a_small_match_keeps_its_rate_though_a_paths_first_loss_takes_two_turns() {
+    assert_eq!(breaches(Path::internet(0.01), Match::SMALL, 30, 500), [0; 0]);
+}
+
+#[test]
+fn the_first_loss_on_a_path_that_had_proved_clean_is_no_stall() {
+    let (.., smooth) = measure(Path::internet(0.001), Match::SMALL, 10, true);
+    assert_eq!(smooth, 1.0);
+}
+
+#[test]
+fn a_large_match_keeps_its_rate_on_a_path_that_shuffles_its_turns() {
+    let path = Path { jitter: ms(100), ..Path::internet(0.01) };
+    assert_eq!(breaches(path, Match::LARGE, 60, 20), [0; 0]);
+}
+
+#[test]
+fn a_server_whose_turns_are_often_late_is_seldom_told_so() {
+    let packets_up = |late_ms: u64| {
+        let mut wire = Wire::new(Path { round_trip: ms(80), ..Path::default() }, 1);
+        assert!(wire.until(ms(5000), |wire| wire.connection.is_some()));
+        for turn in 0..600 {
+            wire.edge.unsent.extend([0; 20]);
+            wire.wait(ms(if turn % 6 == 0 { 100 + late_ms } else { 100 }));
+        }
+        wire.tally[UP].packets
+    };
+    let [punctual, late] = [0, 60].map(packets_up);
+    // A hundred turns are late. That run takes 6 s longer, and so has a few more ordinary acknowledgements too.
+    assert!(late <= punctual + 20, "{late} packets, and {punctual} when turns are on time");
 }
