@@ -49,7 +49,10 @@ test("one dead host is amber, and two are red on the page of a match that stands
 
 test("a frozen host is named, also when it is the one that serves the console", async (t) => {
   const { hosts, page } = await start(t);
-  await page.locator("header.top").getByText("Healthy").waitFor();
+  await page
+    .locator("header.top")
+    .getByText(/Healthy|notice/)
+    .waitFor();
   hosts[0]!.process.kill("SIGSTOP");
   await page.getByText("No contact with host 1").waitFor();
   assert.equal(await page.getByRole("alert").count(), 0, "no request has timed out yet");
@@ -60,7 +63,10 @@ test("a frozen host is named, also when it is the one that serves the console", 
 test("the console of a development cluster outlives a frozen host", async (t) => {
   const { link, signalHost } = await startDev(t);
   const page = await openPage(t, link);
-  await page.locator("header.top").getByText("Healthy").waitFor();
+  await page
+    .locator("header.top")
+    .getByText(/Healthy|notice/)
+    .waitFor();
   signalHost(1, "SIGSTOP");
   await page.getByRole("row", { name: "Host 1 Unreachable" }).waitFor();
   await page.getByText("NodeDown Host 1 does not answer.").waitFor();

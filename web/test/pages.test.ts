@@ -1,7 +1,8 @@
 // Details of the console's pages that once misled their readers.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
+import type { Route } from "playwright-core";
 import type { Pass } from "../sdk/src/index.js";
 import { card, checkAtEachWidth, fact, follow, openPage, press } from "./support/browser.js";
 import { join } from "./support/player.js";
@@ -137,6 +138,95 @@ test("the console's pages", async (t) => {
       /Connection refused$/,
     );
   });
+
+  const outage = (route: Route) => route.fulfill({ status: 503, json: { message: "it is down" } });
+  const amend = (url: string | RegExp, change: (json: any) => object) =>
+    page.route(url, async (route) =>
+      route.fulfill({ json: change(await (await route.fetch()).json()) }),
+    );
+  const amid = (name: string, story: (t: TestContext) => Promise<void>) =>
+    t.test(name, async (t) => {
+      await page.unrouteAll({ behavior: "wait" });
+      await story(t).finally(() => page.unrouteAll({ behavior: "wait" }));
+    });
+
+  await amid("call no cell healthy whose store is down", async () => {
+    const notices = ["Host 1 cannot use the archive at present: connection refused"];
+    await amend("**/v1/cluster", (json) => ({ ...json, problems: [], notices }));
+    await open("");
+    await page.getByText(notices[0]!).waitFor();
+    await page.locator("header.top .badge.warn").getByText("1 notice").waitFor();
+  });
+
+  await amid("show a replay, a timeline and a live match once an outage is over", async () => {
+    const [live, ended] = [(await create({})).id, (await create({})).id];
+    await api.json(`/v1/matches/${ended}/end`, {});
+    for (const [path, request, before, after] of [
+      [`replays/${ended}`, "**/replay?*", "It is down", "Download replay"],
+      [`matches/${ended}`, "**/timeline", "It cannot be read just now", "No play"],
+      [`matches/${live}/watch`, "**/passes", "It is down", "End match"],
+    ] as const) {
+      await page.route(request, outage);
+      await open(path);
+      await page.getByText(before).waitFor();
+      await page.unroute(request);
+      await page.getByText(after).first().waitFor();
+    }
+  });
+
+  await amid(
+    "say neither that a match stands still nor that it has no forks on a guess",
+    async () => {
+      const { id } = await create({});
+      await api.json(`/v1/matches/${id}/end`, {});
+      await page.route("**/forks", outage);
+      await page.route(`**/v1/matches/${id}`, outage);
+      await amend("**/v1/cluster", (json) => ({
+        ...json,
+        groups: json.groups.map((it: object) => ({ ...it, stalled: true })),
+      }));
+      await open(`matches/${id}`);
+      await page.getByText("cannot save turns").waitFor();
+      assert.doesNotMatch(await page.locator("main").innerText(), /This match stands still/);
+      await page.unroute(`**/v1/matches/${id}`);
+      await page.getByText("Its forks cannot be listed just now").waitFor();
+    },
+  );
+
+  await amid("say that no replay fits only if every cell was searched", async () => {
+    await amend("**/v1/search?*", (json) => ({
+      ...json,
+      matches: [],
+      next: null,
+      incomplete_cells: [0],
+    }));
+    await open("replays?search=cup");
+    await page.getByText("None can be listed just now").waitFor();
+  });
+
+  await amid(
+    "name a substitute whose hash diverged, and call no lagging game smooth",
+    async (t) => {
+      const { id, passes } = await create({});
+      for (const pass of passes) join(t, api, pass);
+      await playing(id);
+      await amend("**/timeline", (json) => ({
+        ...json,
+        findings: [],
+        seats: json.seats.map((it: object) => ({ ...it, minutes: 1 })),
+      }));
+      await open(`matches/${id}`);
+      await card(page, "Timeline").getByText("Smooth").waitFor();
+      await amend(`**/v1/matches/${id}`, (json) => {
+        json.room.seats[1].lagging = true;
+        json.room.divergences = [{ turn: 0, minority: [], hashes: [] }];
+        json.room.flag_senders = [{ turn: 0, substitutes: [{ seat: 1, player: "max" }] }];
+        return json;
+      });
+      await card(page, "Divergences").getByText("The hash of seat 1 came from max").waitFor();
+      assert.doesNotMatch(await card(page, "Timeline").innerText(), /Smooth/);
+    },
+  );
 
   // This comes last, since it stops the page's clock.
   await t.test("take no second click for the button that has moved under it", async () => {

@@ -19,6 +19,11 @@ export class ApiError extends Error {
     super(chain ? `${chain[1]}.` : message);
     this.causes = chain?.[2]!.replace(/ \(os error \d+\)/g, "");
   }
+
+  /** Whether the same request may succeed later. */
+  get mayPass(): boolean {
+    return this.status === 0 || this.status === 429 || this.status >= 500;
+  }
 }
 
 export async function get<T>(path: string, query: Record<string, string> = {}): Promise<T> {

@@ -1,4 +1,7 @@
 import { useEffect, useState } from "preact/hooks";
+import { ApiError } from "./api.js";
+
+const RETRY_MS = 2000;
 
 export interface Fetched<T> {
   /** The last successful response, which is kept when a later request fails. */
@@ -10,7 +13,7 @@ export interface Fetched<T> {
 
 /**
  * Loads a value when `deps` change, and again `everyMs` after each response, so that requests never
- * pile up.
+ * pile up. A value that is needed only once is asked for again while the servers fail to give it.
  */
 export function useFetched<T>(
   load: () => Promise<T>,
@@ -28,7 +31,8 @@ export function useFetched<T>(
       );
       if (!wanted) return;
       setFetched((old) => ({ ...old, ...update }));
-      if (everyMs !== undefined) timer = window.setTimeout(run, everyMs);
+      const mayPass = update.error instanceof ApiError && update.error.mayPass;
+      if (everyMs !== undefined || mayPass) timer = window.setTimeout(run, everyMs ?? RETRY_MS);
     };
     void run();
     return () => {

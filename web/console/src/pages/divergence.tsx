@@ -13,7 +13,7 @@ import {
   sentence,
 } from "../format.js";
 import { useFetched } from "../hooks.js";
-import { Action, Badge, Card, Empty, Facts, Heading, Problem } from "../parts/basics.js";
+import { Action, Badge, Card, Empty, Facts, Heading, Pending, Problem } from "../parts/basics.js";
 import type { DivergenceReport, MatchStatus, SideReport as Side } from "../wire.js";
 import { useMatch } from "./match.js";
 
@@ -22,7 +22,7 @@ const REFRESH_MS = 2000;
 export function DivergencePage({ id, turn }: { id: string; turn: number }) {
   const { value: match, error } = useMatch(id);
   const isOfficial = useMayManageMatches();
-  if (!match) return <Problem error={error} />;
+  if (!match) return <Pending error={error} />;
   const about = (
     <>
       At {clock(turn / match.spec.turn_hz)} in <a href={`#/matches/${id}`}>{matchName(match)}</a>
@@ -50,7 +50,7 @@ function Sides({ match, turn }: { match: MatchStatus; turn: number }) {
     [path, everyMs],
     everyMs,
   );
-  if (!report) return <Problem error={error} />;
+  if (!report) return <Pending error={error} />;
   return (
     <>
       <Problem error={error} />

@@ -16,7 +16,16 @@ import { get, post } from "../api.js";
 import { count, duration, matchName, sentence } from "../format.js";
 import { useFetched, useTicks } from "../hooks.js";
 import { LiveMatch } from "../live-match.js";
-import { Badge, Card, Empty, Facts, Heading, PhaseBadge, Problem } from "../parts/basics.js";
+import {
+  Badge,
+  Card,
+  Empty,
+  Facts,
+  Heading,
+  Pending,
+  PhaseBadge,
+  Problem,
+} from "../parts/basics.js";
 import { Events, FieldCanvas, Scores } from "../parts/battle.js";
 import { MatchFaults } from "../parts/dev.js";
 import { OtherGame } from "../parts/other-game.js";
@@ -39,7 +48,7 @@ export function LivePage({ watch }: { watch?: string }) {
     return new LiveMatch(passes[0], isReferenceGame(spec.setup));
   };
   const { value: live, error } = useFetched(join, []);
-  return live ? <Live live={live} /> : <Problem error={error} />;
+  return live ? <Live live={live} /> : <Pending error={error} />;
 }
 
 /** Returns this tab's pass if its match is still going, and otherwise a pass for a new match. */

@@ -16,7 +16,7 @@ import {
 } from "../format.js";
 import { useFetched } from "../hooks.js";
 import { Action, Badge, Card, Empty, Facts, Metric, Heading } from "../parts/basics.js";
-import { PhaseBadge, Problem, SeatName, Table, type Tone } from "../parts/basics.js";
+import { Pending, PhaseBadge, Problem, SeatName, Table, type Tone } from "../parts/basics.js";
 import { MatchFaults } from "../parts/dev.js";
 import { StartOrPause, Players, Times } from "../parts/officials.js";
 import { Family, ForkMatch, HowToGoOn, SuspendMatch, useForks } from "../parts/saves.js";
@@ -44,23 +44,23 @@ export function useStandsStill(id: string): boolean {
 export function MatchPage({ id }: { id: string }) {
   const fetched = useMatch(id);
   const { value: match, error } = fetched;
-  const forks = useForks(id);
+  const fetchedForks = useForks(id);
+  const forks = fetchedForks.value;
   const standsStill = useStandsStill(id) && !(match && isOver(match.room.phase));
-  const trouble = (
-    <>
-      {standsStill && (
-        <div class="notice bad">
-          This match stands still, because its group cannot save turns. The{" "}
-          <a href="#/">overview</a> shows which hosts are missing.
-        </div>
-      )}
-      <Problem error={error} />
-    </>
+  // With no status, the match may as well have ended, or never have existed.
+  const stall = standsStill && (
+    <div class="notice bad">
+      {match
+        ? "This match stands still, because its group cannot save turns."
+        : "The group that this id names cannot save turns, so its live matches have stopped."}{" "}
+      The <a href="#/">overview</a> shows which hosts are missing.
+    </div>
   );
   if (!match)
     return (
       <>
-        {trouble}
+        {stall}
+        <Pending error={error} />
         {standsStill && <TimelineCard id={id} />}
       </>
     );
@@ -78,7 +78,8 @@ export function MatchPage({ id }: { id: string }) {
       <Heading title={title} about={<span class="mono">{id}</span>}>
         {isOver(room.phase) ? <EndedActions match={match} /> : <LiveActions match={match} />}
       </Heading>
-      {trouble}
+      {stall}
+      <Problem error={error} />
       {match.held && (
         <div class="notice warn">
           Held: the hosts cannot prove their disks, as after a power cut. The match plays on by
@@ -120,7 +121,7 @@ export function MatchPage({ id }: { id: string }) {
         </div>
         <div class="stack">
           <Times match={match} />
-          <Family parent={match.parent} forks={forks} />
+          <Family parent={match.parent} forks={fetchedForks} />
           <Snapshots match={match} />
           <Settings match={match} />
         </div>
@@ -288,12 +289,19 @@ function Divergences({ match: { id, room } }: { match: MatchStatus }) {
       )}
       {divergences.map(({ turn, minority, hashes }) => {
         const odd = seatsIn(minority);
+        const substitutes = room.flag_senders.find((it) => it.turn === turn)?.substitutes ?? [];
         return (
           <div class="divergence">
             <p>
               <b>Turn {count(turn)}:</b>{" "}
               {odd.length > 0 ? `${seatList(odd)} against the majority` : "there is no majority"}
             </p>
+            {substitutes.map(({ seat, player }) => (
+              <p>
+                The hash of seat {seat} came from {player ? <bdi>{player}</bdi> : "a substitute"},
+                who took the seat later.
+              </p>
+            ))}
             <div>
               {camps(hashes).map(([hash, seats]) => (
                 <span class={seats.every((seat) => odd.includes(seat)) ? "odd" : ""}>

@@ -43,6 +43,13 @@ export function OverviewPage() {
           <p>Each name has a remedy in the runbook, under “Alerts and problems”.</p>
         </div>
       )}
+      {cluster.notices.length > 0 && (
+        <div class="notice warn problems">
+          {cluster.notices.map((notice) => (
+            <p>{sentence(notice)}</p>
+          ))}
+        </div>
+      )}
       <PlayMetrics />
       <div class="columns four">
         <Trend name="Turns saved" measure="turnsPerS" unit="/s" />

@@ -9,7 +9,7 @@ import { isReferenceGame } from "../../../game/world.js";
 import { download } from "../api.js";
 import { clock, count, matchName, sum } from "../format.js";
 import { useFetched, useTicks } from "../hooks.js";
-import { Badge, Card, Empty, Facts, Heading, Problem } from "../parts/basics.js";
+import { Badge, Card, Facts, Heading, Pending } from "../parts/basics.js";
 import { Events, FieldCanvas, Scores } from "../parts/battle.js";
 import { OtherGame, reportedHash } from "../parts/other-game.js";
 import { linesOf, type Line } from "../event-log.js";
@@ -22,7 +22,7 @@ const MARKS_MAX = 200;
 export function ReplayPage({ id }: { id: string }) {
   const load = async () => readReplay(await download(`/v1/matches/${id}/replay?codec=plain`));
   const { value: replay, error } = useFetched(load, [id]);
-  if (!replay) return error ? <Problem error={error} /> : <Empty title="Loading the replay…" />;
+  if (!replay) return <Pending error={error} />;
   const title = (
     <>
       {matchName({ id, label: replay.label })} <Badge tone="info">Replay</Badge>

@@ -3,7 +3,16 @@
 import { get } from "../api.js";
 import { clock, date, matchName, searchFor } from "../format.js";
 import { useFetched, usePageParameters, useSettled } from "../hooks.js";
-import { Badge, Card, Empty, Heading, PhaseBadge, Problem, Table } from "../parts/basics.js";
+import {
+  Badge,
+  Card,
+  Empty,
+  Heading,
+  Pending,
+  PhaseBadge,
+  Problem,
+  Table,
+} from "../parts/basics.js";
 import { Pager, pagingIn, UnconfirmedCells, type Paging } from "../parts/pager.js";
 import { Stale } from "../parts/stale.js";
 import type { MatchStatus, SearchPage } from "../wire.js";
@@ -67,7 +76,7 @@ function Pages({ filter, ...paging }: { filter: Filter } & Paging) {
   const query = { ...filter, over: "true", cursor, limit: String(PAGE_ROWS) };
   const fetched = useFetched(() => get<SearchPage>("/v1/search", query), [cursor], REFRESH_MS);
   const { value: page, error } = fetched;
-  if (!page) return <Problem error={error} />;
+  if (!page) return <Pending error={error} />;
   const next = page.next === cursor ? null : page.next;
   return (
     <Stale fetched={fetched}>
@@ -76,7 +85,7 @@ function Pages({ filter, ...paging }: { filter: Filter } & Paging) {
       {page.incomplete_cells.length > 0 && (
         <div class="notice warn">
           Matches of cell {page.incomplete_cells.join(", ")} may be missing. Hosts there do not
-          answer, or are still indexing the archive.
+          answer, cannot reach the archive, or are still indexing it.
         </div>
       )}
       <Card>
@@ -84,8 +93,7 @@ function Pages({ filter, ...paging }: { filter: Filter } & Paging) {
           <ReplayTable matches={page.matches} />
         ) : next ? (
           <Empty title="None found so far">Next searches further back.</Empty>
-        ) : (page.incomplete_cells.length > 0 || page.cells_unconfirmed) &&
-          !Object.values(filter).some(Boolean) ? (
+        ) : page.incomplete_cells.length > 0 || page.cells_unconfirmed ? (
           <Empty title="None can be listed just now" />
         ) : cursor || Object.values(filter).some(Boolean) ? (
           <Empty title="No replay fits">

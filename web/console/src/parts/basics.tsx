@@ -132,6 +132,11 @@ export function Empty({ title, children }: { title: string } & Children) {
   );
 }
 
+/** Stands in for a page whose first request has not succeeded yet. */
+export function Pending({ error }: { error?: Error }) {
+  return error ? <Problem error={error} /> : <Empty title="Loading…" />;
+}
+
 export function Problem({ error }: { error?: Error }) {
   if (!error) return null;
   const causes = error instanceof ApiError ? error.causes : undefined;

@@ -24,7 +24,8 @@ function server(cluster?: Cluster): string {
   return `${info.peer_address === null ? "gateway" : "host"} ${info.id}`;
 }
 
-function verdict({ groups, problems }: Cluster): [Tone, string] {
+function verdict({ groups, problems, notices }: Cluster): [Tone, string] {
   if (groups.some((it) => it.stalled && it.rooms > 0)) return ["bad", "Matches stand still"];
-  return problems.length > 0 ? ["warn", plural(problems.length, "problem")] : ["good", "Healthy"];
+  if (problems.length > 0) return ["warn", plural(problems.length, "problem")];
+  return notices.length > 0 ? ["warn", plural(notices.length, "notice")] : ["good", "Healthy"];
 }

@@ -4,10 +4,10 @@ import type { Pass } from "ironfield";
 import { create, get, post } from "../api.js";
 import { useMayManageMatches } from "../cell.js";
 import { count, matchName, shortId } from "../format.js";
-import { useFetched } from "../hooks.js";
+import { useFetched, type Fetched } from "../hooks.js";
 import { keepPasses } from "../passes.js";
 import type { MatchStatus, Relative } from "../wire.js";
-import { Action, Card, Table } from "./basics.js";
+import { Action, Card, Empty, Table } from "./basics.js";
 
 const REFRESH_MS = 5000;
 
@@ -42,10 +42,9 @@ export function ForkMatch({ match }: { match: MatchStatus }) {
   return <Action run={fork}>Fork</Action>;
 }
 
-/** A match's forks, once they are known. */
-export function useForks(id: string): Relative[] | undefined {
-  const load = () => get<{ forks: Relative[] }>(`/v1/matches/${id}/forks`);
-  return useFetched(load, [id], REFRESH_MS).value?.forks;
+export function useForks(id: string): Fetched<Relative[]> {
+  const load = async () => (await get<{ forks: Relative[] }>(`/v1/matches/${id}/forks`)).forks;
+  return useFetched(load, [id], REFRESH_MS);
 }
 
 /** The advice for a match that stopped undecided. A second fork would split its players. */
@@ -61,23 +60,26 @@ export function HowToGoOn({ forks }: { forks?: Relative[] }) {
   );
 }
 
-export function Family({ parent, forks = [] }: { parent: Relative | null; forks?: Relative[] }) {
-  const relatives = [...(parent ? [parent] : []), ...forks];
-  if (relatives.length === 0) return null;
+export function Family({ parent, forks }: { parent: Relative | null; forks: Fetched<Relative[]> }) {
+  const relatives = [...(parent ? [parent] : []), ...(forks.value ?? [])];
+  if (relatives.length === 0 && !forks.error) return null;
   return (
     <Card title="Parent and forks">
-      <Table columns={["Match", "Turns shared"]} capped>
-        {relatives.map((it) => (
-          <tr key={it.id}>
-            <td>
-              <a href={`#/matches/${it.id}`}>
-                {it === parent ? "Parent" : "Fork"} <span class="mono">{shortId(it.id)}</span>
-              </a>
-            </td>
-            <td>{count(it.turns)}</td>
-          </tr>
-        ))}
-      </Table>
+      {forks.error && <Empty title="Its forks cannot be listed just now" />}
+      {relatives.length > 0 && (
+        <Table columns={["Match", "Turns shared"]} capped>
+          {relatives.map((it) => (
+            <tr key={it.id}>
+              <td>
+                <a href={`#/matches/${it.id}`}>
+                  {it === parent ? "Parent" : "Fork"} <span class="mono">{shortId(it.id)}</span>
+                </a>
+              </td>
+              <td>{count(it.turns)}</td>
+            </tr>
+          ))}
+        </Table>
+      )}
     </Card>
   );
 }

@@ -33,7 +33,7 @@ const VERDICTS = {
   Smooth: ["good", "Nobody waited for a turn, and no game fell behind."],
   "No play": ["idle", "No player has been measured."],
   "No such player": ["idle", "No seat or player of this match fits the filter."],
-  "No verdict yet": ["idle", "The match's next turn has not been seen."],
+  "No verdict yet": ["idle", "The match's next turn, or a game's next hash, has not been seen."],
 } satisfies Record<string, [Tone, string]>;
 type Verdict = keyof typeof VERDICTS;
 
@@ -112,7 +112,9 @@ function Loaded({
   const roundTrips = shown.flatMap((it) => it.line.spans.map((span) => span.round_trip_ms ?? 0));
   const fullMs = Math.max(FULL_ROUND_TRIP_MS, ...roundTrips);
   let verdict: Verdict = seats.some((it) => it.line.minutes > 0) ? "Smooth" : "No play";
-  if (isInDoubt) verdict = "No verdict yet";
+  // A timeline shows a lag only some seconds after the status does.
+  const isLagging = match?.room.phase === "playing" && match.room.seats.some((it) => it.lagging);
+  if (isInDoubt || isLagging) verdict = "No verdict yet";
   const isStranger = text !== "" && seats.length === 0;
   const note = [
     `${count(smooth)} of ${plural(minutes, "player-minute")} without a stall`,
