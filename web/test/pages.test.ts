@@ -163,8 +163,13 @@ test("the console's pages", async (t) => {
     await api.json(`/v1/matches/${ended}/end`, {});
     for (const [path, request, before, after] of [
       [`replays/${ended}`, "**/replay?*", "It is down", "Download replay"],
-      [`matches/${ended}`, "**/timeline", "It cannot be read just now", "No play"],
-      [`matches/${live}/watch`, "**/passes", "It is down", "End match"],
+      [
+        `matches/${ended}`,
+        "**/timeline",
+        "It cannot be read just now",
+        /None was kept|without a stall/,
+      ],
+      [`matches/${live}/watch`, "**/passes", "It is down", "Watching as a spectator"],
     ] as const) {
       await page.route(request, outage);
       await open(path);
