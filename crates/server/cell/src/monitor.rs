@@ -4,10 +4,11 @@ use crate::cores::CoreShare;
 use crate::telemetry::recorder::Metrics;
 use ironfield_core_control::admission::blocks::Block;
 use ironfield_core_control::admission::effort::EffortMeter;
-use ironfield_core_control::admission::headroom::Ratchet;
+use ironfield_core_control::admission::limit::Limit;
 use ironfield_core_control::admission::reservations::Reservations;
 use ironfield_core_control::health::keys::Digests;
 use ironfield_protocol::CellId;
+use ironfield_protocol::beat::ProcessorUse;
 use ironfield_server_rpc::peers::Peers;
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -28,8 +29,9 @@ pub struct CellMonitor {
     /// Whether admission control is off.
     pub(crate) admits_all: bool,
     pub(crate) cores: CoreShare,
+    pub(crate) processors: Mutex<ProcessorUse>,
     pub(crate) effort: Mutex<EffortMeter>,
-    pub(crate) ratchet: Mutex<Ratchet>,
+    pub(crate) limit: Mutex<Limit>,
     pub(crate) own_block: OwnBlock,
 }
 
@@ -47,12 +49,13 @@ impl CellMonitor {
             metrics,
             admits_all,
             cores,
+            processors: Default::default(),
             drains_asked: Default::default(),
             missed_cells: Default::default(),
             stores_keys: Default::default(),
             reservations: Default::default(),
             effort: Default::default(),
-            ratchet: Default::default(),
+            limit: Default::default(),
             own_block: Default::default(),
         }
     }
