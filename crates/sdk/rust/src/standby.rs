@@ -233,6 +233,11 @@ impl Standby {
         Some(connection)
     }
 
+    /// Whether the last standby and the primary are neighbours in the list. Only those are kept in different zones.
+    pub fn is_beside_primary(&self) -> bool {
+        self.ready_at.zip(self.primary_at).is_some_and(|(one, other)| one.abs_diff(other) == 1)
+    }
+
     /// Whether the client should move to its standby although its connection works.
     pub fn is_time_to_return_home(&self, now: Time) -> bool {
         now >= self.return_home_at

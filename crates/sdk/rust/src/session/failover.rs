@@ -18,6 +18,9 @@ impl Session {
             && let Some(standby) = self.standby.take(now, &mut self.out)
         {
             self.route.promote(now, standby, &self.ticket, Start::Turn(next), &mut self.out);
+            if !self.standby.is_beside_primary() {
+                self.route.doubt_standby(now);
+            }
         }
         if self.route.is_free_to_move() {
             self.standby.tick(now, &self.ticket, self.route.allowance, &mut self.out);

@@ -187,6 +187,18 @@ fn a_standby_that_is_slow_to_welcome_is_kept_while_other_edges_are_tried() {
     assert!(rig.conns[STANDBY].open);
 }
 
+/// Only neighbours in a list of edges are kept in different zones.
+#[test]
+fn a_standby_at_a_new_home_is_not_waited_for_long_since_it_may_have_died_with_its_zone() {
+    let mut rig = with_standby();
+    rig.say(PRIMARY, ServerMessage::Home { edges: vec![edge(9), edge(3)] });
+    rig.say(2, ServerMessage::Alive);
+    rig.live(PRIMARY, 5);
+    rig.wait(700);
+    assert!(has_said_hello(&rig, 2) && rig.conns[2].open);
+    assert_eq!(rig.conns.get(3).map(|it| it.node), Some(3));
+}
+
 #[test]
 fn a_player_that_is_not_heard_tries_its_standby_and_soon_a_new_connection() {
     let mut rig = with_standby();
