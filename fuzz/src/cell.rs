@@ -324,7 +324,7 @@ impl Cell {
         let segments = &mut self.machine(host).segments;
         Some(match job {
             Job::WriteSegment { id, blocks } => {
-                segments.insert(id, blocks);
+                segments.insert(id, blocks.sorted());
                 Done::SegmentWritten(id)
             }
             Job::Read { token, room, segments: numbers, .. } => {
@@ -335,7 +335,7 @@ impl Cell {
                     blocks.extend(all.iter().filter(|block| block.room == room).cloned());
                     Ok(())
                 });
-                Done::Read { token, blocks: read.map(|()| blocks) }
+                Done::Read { token, blocks: read.map(|()| IndexedBlock::of_each(blocks)) }
             }
             Job::ScanReports { token, job } => {
                 let room = job.room;

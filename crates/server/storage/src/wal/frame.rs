@@ -1,4 +1,4 @@
-//! The layout of a frame, which is what one sync writes.
+//! The layout of a frame, which holds the batches that are saved together.
 //!
 //! A frame is a run of records, padded with zeros to a whole page. The first is its opening, and
 //! the rest are the parts of its batches. A frame that has only an opening is a *receipt*.

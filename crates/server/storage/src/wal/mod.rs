@@ -3,7 +3,7 @@
 //! A batch is a run of length-prefixed values. Each is stored as a *record* with a checksum of its
 //! own, so damage costs only the records that it touches.
 //!
-//! The batches of one sync form one *frame*, and no frame is begun before the last is on the disk.
+//! The batches that are saved together form one *frame*, and no frame is begun before the last is on the disk.
 //! So only the newest frame can be torn, and the numbers tell the two kinds of loss apart: a torn
 //! frame's numbers are used again, while damage leaves a hole in them.
 //!

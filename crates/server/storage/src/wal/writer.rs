@@ -85,8 +85,8 @@ impl Wal {
         self.append_with_summary(batches, None)
     }
 
-    /// Saves `batches` with one sync. If they are ever damaged, `summary` is read after what is
-    /// left of them.
+    /// Saves `batches` as one frame, which takes one sync unless it is long. If they are ever damaged,
+    /// `summary` is read after what is left of them.
     ///
     /// After an error none of them counts as saved, though they may yet be found at the next start.
     /// The next call must therefore begin with the same batches. It writes to a fresh file, since
