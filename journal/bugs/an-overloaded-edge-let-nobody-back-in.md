@@ -14,7 +14,7 @@ Callers and players who had fallen behind got under 1% of the thread, and every 
 
 ## Fix
 
-That entry lists the changes. All but two act only on a thread that is overloaded.
+That entry lists the changes. Nearly all act only on a thread that is overloaded.
 
 ## Test
 

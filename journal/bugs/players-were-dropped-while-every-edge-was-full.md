@@ -15,7 +15,7 @@ A room counted every absence alike. Why the players lost their connections, and 
 
 Twice a second the leader sets an absence back to 3 s, if all of these hold:
 
-- A server began it. That is the timeline's own verdict: the edge was lost, fell silent, lacked a turn or sent players away. A connection that ends within 20 s of its start, while the edges are full, counts too, since its client has probably given up waiting for the `Welcome`.
+- A server began it. That is the timeline's own verdict: the edge was lost, fell silent, lacked a turn or sent players away. A connection that ends within 20 s of coming to its leader, while the edges are full, counts too, since its client has probably given up waiting for the `Welcome`. So does an absence whose start no timeline remembers.
 - Half of the nodes that have had players, or more, have reported a full edge thread in the last 5 s.
 - The absence began under two minutes ago. A new leader reads that from the timeline.
 

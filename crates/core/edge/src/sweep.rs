@@ -11,6 +11,7 @@ use crate::overload::scheduler::{Class, TURN_WAIT_MAX, Work};
 use crate::settled::is_sound;
 use crate::upstream::cut_off::NO_LEADER;
 use crate::{ConnId, Edge};
+use ironfield_protocol::beat::Beats;
 use ironfield_protocol::client::{CloseReason, Start};
 use ironfield_protocol::upstream::{ELECTION_TIMEOUT, ToHost};
 use ironfield_protocol::{MatchId, Time, TurnNumber};
@@ -63,6 +64,10 @@ pub const RELAYED_FOR_MAX: Duration = Duration::from_millis(1350);
 /// How long an overloaded edge keeps a player that waits for a leader, in place of the limits above. Each exchange with
 /// a host takes such an edge seconds, and the player would need far longer to get into another, if those are full too.
 const OVERLOADED_WAIT_MAX: Duration = Duration::from_secs(20);
+
+/// A full thread with this [lateness](Beats::lateness) keeps its players too. It may catch up in every pass, and yet take
+/// a second over each, as may the hosts on its machine.
+const STARVED_FROM: u8 = 64;
 
 /// How long a feed stays open after its last client has left. A player that loses its connection is
 /// usually back at once, and then finds the feed still open.
@@ -283,9 +288,11 @@ impl Edge {
             feed.spec.as_ref().map(|it| Duration::from_secs(it.drop_after_s.into()));
         let kept_for =
             droppable_after.map_or(OVERLOADED_WAIT_MAX, |it| OVERLOADED_WAIT_MAX.min(it * 2 / 3));
+        let beats = self.beats.latest();
+        let is_starved = beats.busy >= Beats::FULL && beats.lateness >= STARVED_FROM;
         let is_kept = conn.is_a_player()
-            && self.advice.is_overloaded(now)
-            && leaderless_since.is_none_or(|since| now - since < kept_for);
+            && (is_starved || self.advice.is_overloaded(now))
+            && leaderless_since.is_none_or(|since| now - since.max(feed.led_at()) < kept_for);
         if let Some(since) = leaderless_since.filter(|_| !is_kept) {
             if !self.routing.is_cell_reachable && feed.match_id.cell() == self.settings.cell {
                 return Err((CloseReason::Unreachable, "this edge is cut off from its cell"));

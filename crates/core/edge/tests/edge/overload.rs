@@ -359,3 +359,27 @@ fn a_thawed_edge_keeps_its_players_while_its_hosts_thaw_too() {
     rig.wait_ms(600);
     assert_eq!(rig.clients[player].bye(), Some(CloseReason::Unreachable));
 }
+
+#[test]
+fn an_overloaded_edge_keeps_a_player_for_as_long_as_its_doubtful_leader_sends_turns() {
+    let mut rig = Rig::new();
+    let player = rig.player(0, 0);
+    stay_short(&mut rig, 40, &[player]);
+    rig.hosts[0].cut_off = true;
+    stay_short(&mut rig, 300, &[player]);
+    assert_eq!((rig.clients[player].bye(), rig.clients[player].turns().len()), (None, 340));
+}
+
+#[test]
+fn a_starved_edge_keeps_its_players_though_it_catches_up_in_every_pass() {
+    let mut rig = Rig::new();
+    let player = rig.player(0, 0);
+    rig.play(30);
+    for pass in 0..40 {
+        rig.hosts[0].silent = pass >= 25;
+        rig.now += Duration::from_millis(400);
+        rig.says(player, &ClientMessage::Ping { token: pass });
+        rig.wait_ms(5);
+    }
+    assert_eq!(rig.clients[player].bye(), None);
+}

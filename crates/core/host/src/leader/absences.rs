@@ -21,7 +21,7 @@ const UNSEEN_GAP_MAX: Duration = Duration::from_secs(8);
 /// Only so much of an absence can be excused, however long the edges stay full. A flood may be what fills them.
 const EXCUSED_FOR_MAX_MS: u64 = 120_000;
 
-/// A connection that ends this soon, while the edges are full, was probably given up before its `Welcome` came.
+/// A connection that ends this soon after it came to this leader, while the edges are full, has probably waited in vain.
 const NEW_CONNECTION_FOR: Duration = Duration::from_secs(20);
 
 /// How a seat came to have no connection.
@@ -118,7 +118,8 @@ impl Leading<'_> {
         let turn = hosted.room.turns().saturating_sub(silent_turns);
         let turn = turn.max(hosted.room.reported_turn(seat).map_or(0, |it| it + 1));
         let place = &led.subscribers.places[seat];
-        let is_new = led.period * turn.saturating_sub(place.came_at) < NEW_CONNECTION_FOR;
+        let came_at = place.came_at.max(led.subscribers.absentees.at_takeover.turn);
+        let is_new = led.period * turn.saturating_sub(came_at) < NEW_CONNECTION_FOR;
         let mut absence = Absence {
             from_ms: now_ms.saturating_sub(silence.as_millis() as u64),
             turn,
@@ -243,12 +244,14 @@ impl Leading<'_> {
         };
         let timeline = self.cx.timelines.get(hosted.id);
         for (&seat, Gone { absence, .. }) in &subscribers.absentees.gone {
-            // Only the timeline knows how an absence began under an earlier leader.
+            // Only the timeline knows how an absence began under an earlier leader. If leaders have changed too fast
+            // for that, the servers are the likelier cause.
             let line = timeline.and_then(|it| it.seats.get(seat.index()));
             let noted = line.and_then(|it| it.troubles.absences.last());
             let first = noted.filter(|it| absence.began_earlier && it.until_ms.is_none());
-            let Absence { is_edge_at_fault, from_ms, .. } = *first.unwrap_or(absence);
-            if is_edge_at_fault
+            let Absence { is_edge_at_fault, began_earlier, from_ms, .. } =
+                *first.unwrap_or(absence);
+            if (is_edge_at_fault || began_earlier)
                 && now_ms < from_ms + EXCUSED_FOR_MAX_MS
                 && self.cx.full_edges.keep_callers_out(self.cx.now)
             {

@@ -40,13 +40,17 @@ fn seconds_until_dropped(cell: &mut Cell, id: MatchId, busy: u8, seconds: u32) -
     None
 }
 
-/// A duel whose seat 0 plays at the full edge, and seat 1 at the other.
-fn duel() -> (Cell, MatchId) {
-    let mut cell = Cell::new(3);
+fn open_the_full_edge(cell: &mut Cell) {
     for host in (1..=3).map(NodeId) {
         let (edge, node, format) = (FULL_EDGE, NodeId(98), Format::NEWEST);
         cell.give(host, Input::EdgeOpened { edge, node, format, foreign: false });
     }
+}
+
+/// A duel whose seat 0 plays at the full edge, and seat 1 at the other.
+fn duel() -> (Cell, MatchId) {
+    let mut cell = Cell::new(3);
+    open_the_full_edge(&mut cell);
     let Ok(Reply::Id(id)) = cell.call(LEADER, Call::Allocate) else { panic!("no id") };
     let spec = MatchSpec { seats: 2, drop_after_s: DROP_AFTER_S, ..Default::default() };
     cell.call(LEADER, create_call(id, spec)).unwrap();
@@ -120,4 +124,15 @@ fn full_edges_excuse_two_minutes_at_most_however_often_the_leader_changes() {
     }
     let seconds = seconds_until_dropped(&mut cell, id, 100, 60);
     assert!(matches!(seconds, Some(11..=14)), "{seconds:?}");
+}
+
+#[test]
+fn a_player_who_is_cut_off_is_excused_though_no_timeline_remembers_why() {
+    let (mut cell, id) = duel();
+    lose_the_edge(&mut cell);
+    assert!(!is_dropped_within(&mut cell, id, 10));
+    (1..=3).for_each(|host| cell.restart(NodeId(host)));
+    open_the_full_edge(&mut cell);
+    assert!(!is_dropped_within(&mut cell, id, 30));
+    assert!(seconds_until_dropped(&mut cell, id, 50, 20).is_some());
 }
