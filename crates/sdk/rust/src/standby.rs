@@ -34,8 +34,12 @@ const FAILURES_MAX: u8 = 3;
 /// doubles along with the wait above.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// An edge closes a standby that is silent for three times this.
-const PING_EVERY: Duration = Duration::from_secs(5);
+/// Pings are nearly all that an idle standby costs (journal/what-the-league-pays-for.md). An edge closes one after
+/// 15 s of silence, by when the client has given up a ping that was not answered.
+const PING_EVERY: Duration = Duration::from_secs(10);
+
+/// The same while the client waits to return home, since the answers show whether home is keeping up.
+const PING_HOME_EVERY: Duration = Duration::from_secs(5);
 
 /// How long a standby at home must have worked before the client moves there.
 const RETURN_HOME_MS: Range<u64> = 5000..20_000;
@@ -69,8 +73,8 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    fn deadline(&self) -> Time {
-        self.pinged_at + if self.awaits_answer { self.answer_timeout } else { PING_EVERY }
+    fn deadline(&self, ping_every: Duration) -> Time {
+        self.pinged_at + if self.awaits_answer { self.answer_timeout } else { ping_every }
     }
 }
 
@@ -233,6 +237,11 @@ impl Standby {
         Some(connection)
     }
 
+    /// Whether the last standby and the primary are neighbours in the list. Only those are kept in different zones.
+    pub fn is_beside_primary(&self) -> bool {
+        self.ready_at.zip(self.primary_at).is_some_and(|(one, other)| one.abs_diff(other) == 1)
+    }
+
     /// Whether the client should move to its standby although its connection works.
     pub fn is_time_to_return_home(&self, now: Time) -> bool {
         now >= self.return_home_at
@@ -324,6 +333,10 @@ impl Standby {
         (self.next_dial, self.return_home_at) = (Time::NEVER, Time::NEVER);
     }
 
+    fn ping_every(&self) -> Duration {
+        if self.return_home_at == Time::NEVER { PING_EVERY } else { PING_HOME_EVERY }
+    }
+
     /// Lets a dial that is due wait. An overloaded cell needs its handshakes for the players who have no connection.
     pub fn put_off_dial(&mut self, now: Time) {
         if now >= self.next_dial {
@@ -333,16 +346,17 @@ impl Standby {
 
     pub fn deadline(&self) -> Time {
         let dial_at = self.better_edges().map(|edge| edge.not_before.max(self.next_dial)).min();
-        let deadlines = self.connections().map(Connection::deadline).chain(dial_at);
+        let deadlines = self.connections().map(|it| it.deadline(self.ping_every())).chain(dial_at);
         deadlines.fold(self.return_home_at, Time::min)
     }
 
     pub fn tick(&mut self, now: Time, ticket: &str, allowance: Duration, out: &mut Output) {
-        let is_silent = |it: &&Connection| it.awaits_answer && now >= it.deadline();
+        let ping_every = self.ping_every();
+        let is_silent = |it: &&Connection| it.awaits_answer && now >= it.deadline(ping_every);
         while let Some(id) = { self.connections().find(is_silent).map(|silent| silent.id) } {
             self.drop_connection(now, id, out);
         }
-        if let Some(ready) = self.ready.as_mut().filter(|ready| now >= ready.deadline()) {
+        if let Some(ready) = self.ready.as_mut().filter(|ready| now >= ready.deadline(ping_every)) {
             (ready.pinged_at, ready.awaits_answer) = (now, true);
             ready.answer_timeout =
                 ANSWER_TIMEOUT + path_allowance(ready.round_trip.unwrap_or_default());
