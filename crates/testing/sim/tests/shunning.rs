@@ -275,3 +275,9 @@ fn hosts_without_edges_do_not_make_overloaded_edges_seem_slow() {
     play(&Scenario::with_overload(51_002_505));
     assert_eq!(play(&Scenario::with_overload(51_003_286)).get(VERDICTS), 0);
 }
+
+/// A host returns empty beside a host and a gateway that are both overloaded. The host is shunned.
+#[test]
+fn an_overloaded_hosts_clients_do_not_flee_to_an_overloaded_gateway() {
+    play(&Scenario::with_overload(73_012_434));
+}

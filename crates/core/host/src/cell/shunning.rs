@@ -26,8 +26,9 @@ const BUSY_MAX: u32 = Beats::FULL as u32;
 /// late, it has too much to do, and so would any other node that was given its work.
 const MERELY_BUSY_FROM: u8 = 70;
 
-/// No move of clients may be expected to leave a peer's cores busier than this, in percent. Admission stops at the same share.
-const CORES_BUSY_MAX: usize = 80;
+/// No move of clients may be expected to leave a peer's cores busier than this, in percent. A cell that admission has filled
+/// must be within it: that stops at 80%, and leaves some work out.
+const CORES_BUSY_MAX: usize = 90;
 
 /// A verdict is lifted if the peers' threads have been busier than `BUSY_MAX` for this long all the same, as after a death.
 const TOO_BUSY_FOR: Duration = Duration::from_secs(5);
@@ -223,15 +224,17 @@ impl Shunning {
         median(&self.comparable_peers(node, nodes), |peer| was_slow(peer).into()) > 0
     }
 
-    /// Whether each peer could take its share of this node's clients. They go to their standbys, which are everywhere.
-    /// A peer that is slow itself is no worse than where they are.
+    /// Whether each peer, and each gateway, could take its share of this node's clients. They go to their standbys, which
+    /// are everywhere. The cores of one that is slow itself are full too, but no more so than where the clients are.
     fn have_peers_room(&self, node: NodeId, nodes: &Nodes) -> bool {
-        let peers = self.comparable_peers(node, nodes);
-        let fits = |busy: u8, max| usize::from(busy) * (peers.len() + 1) <= max * peers.len();
-        peers.iter().all(|&peer| {
-            (fits(self.processors(peer).all, CORES_BUSY_MAX)
-                && fits(nodes.beats[&peer].busy, BUSY_MAX as usize))
-                || self.is_slow(peer, nodes)
+        let is_gateway =
+            |it: &&NodeId| !nodes.hosts.contains_key(it) && **it != node && !self.is_shunned(**it);
+        let mut takers = BTreeSet::from_iter(self.comparable_peers(node, nodes));
+        takers.extend(nodes.with_edges.iter().filter(is_gateway));
+        let fits = |busy: u8, max| usize::from(busy) * (takers.len() + 1) <= max * takers.len();
+        takers.iter().all(|&it| {
+            fits(nodes.beats[&it].busy, BUSY_MAX as usize)
+                && (fits(self.processors(it).all, CORES_BUSY_MAX) || self.is_slow(it, nodes))
         })
     }
 
@@ -397,8 +400,8 @@ mod tests {
 
     #[test]
     fn a_shunned_host_keeps_its_clients_unless_every_peer_has_room() {
-        assert_eq!(Scene::new().play(30, [60; 4], [45; 4]), [true, true]);
-        assert_eq!(Scene::new().play(30, [70; 4], [45; 4]), [true, false], "the machines are full");
+        assert_eq!(Scene::new().play(30, [70; 4], [45; 4]), [true, true]);
+        assert_eq!(Scene::new().play(30, [75; 4], [45; 4]), [true, false], "the machines are full");
         assert_eq!(Scene::new().play(30, [40, 40, 40, 90], [45; 4]), [true, false], "one is");
         assert_eq!(
             Scene::new().play(30, [40; 4], [45, 45, 45, 95]),
@@ -408,9 +411,17 @@ mod tests {
     }
 
     #[test]
+    fn a_shunned_host_keeps_its_clients_if_they_would_go_to_a_full_gateway() {
+        let mut scene = Scene::new();
+        let full = Beats { lateness: 10, busy: 100 };
+        scene.0.on_beats(Time::ZERO + FRESH_FOR / 2, NodeId(9), Thread::Edge(EdgeId(9)), full);
+        assert_eq!(scene.play(30, [40; 4], [45; 4]), [true, false]);
+    }
+
+    #[test]
     fn clients_go_once_there_is_room_and_their_own_load_does_not_call_them_back() {
         let mut scene = Scene::new();
-        let lose_clients = [70, 60, 78].map(|all| scene.play(30, [all; 4], [45; 4])[1]);
+        let lose_clients = [75, 70, 88].map(|all| scene.play(30, [all; 4], [45; 4])[1]);
         assert_eq!(lose_clients, [false, true, true]);
     }
 }
