@@ -50,6 +50,8 @@ The bytes that were added on shuffling paths are the duplicates that any lossy p
 `a_small_match_keeps_its_rate_though_a_paths_first_loss_takes_two_turns`, `the_first_loss_on_a_path_that_had_proved_clean_is_no_stall`, `a_large_match_keeps_its_rate_on_a_path_that_shuffles_its_turns`
 and `a_lost_packet_of_the_handshake_does_not_delay_later_repairs`. `a_server_whose_turns_are_often_late_is_seldom_told_so` bounds the cost.
 
+`stalls_on_a_lossy_udp_path_are_found_with_their_loss` needs six stalls to judge a timeline by, and a path that loses 20% now gives it only three. Its path loses 30%, which gives ten.
+
 ## Cost
 
 When a server's turn is late, each of its clients on a path of 10 ms or more sends one packet, at most once in 10 s unless its path is lossy. A client of 0.4 reports no overdue turn, though its inputs may show one. None of this has been measured on real processes.

@@ -151,7 +151,7 @@ fn a_player_who_is_silent_or_slow_is_the_only_one_with_a_finding() {
 #[test]
 fn stalls_on_a_lossy_udp_path_are_found_with_their_loss() {
     let tally = sweep(3, RUNS, |cell, _| {
-        (cell.transport, cell.heal_at) = (Transport::Udp { loss: 0.2 }, ms(60_000));
+        (cell.transport, cell.heal_at) = (Transport::Udp { loss: 0.3 }, ms(60_000));
     });
     assert!(tally.get("findings of a lossy line") >= RUNS, "{tally}");
     assert_eq!(tally.get("stalls put down to a room"), 0, "{tally}");
