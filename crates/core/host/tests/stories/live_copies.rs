@@ -68,6 +68,20 @@ fn a_group_makes_one_request_for_each_segment_and_leaves_nothing_behind() {
     assert_eq!(cell.copy_requests, before, "an idle cell makes no request");
 }
 
+/// The known issue `turns-ahead-of-the-delay`. Whoever has the store's key can read what a rescue can.
+#[test]
+#[should_panic(expected = "the store has turns that spectators may not see yet")]
+fn the_store_shows_no_turn_ahead_of_the_spectators_delay() {
+    let mut cell = Cell::new(3);
+    let Ok(Reply::Id(id)) = cell.call(NodeId(1), Call::Allocate) else { panic!() };
+    let spec = MatchSpec { start_timeout_s: 0, spectator_delay_turns: 600, ..Default::default() };
+    cell.call(NodeId(1), create_call(id, spec)).unwrap();
+    cell.watch(id, NodeId(1));
+    cell.run_ms(10_000);
+    let shown = rescued(&cell, id).unwrap().room.turns;
+    assert!(shown == 0, "the store has turns that spectators may not see yet");
+}
+
 #[test]
 fn a_match_in_its_lobby_is_listed_once() {
     let mut cell = real_cell();

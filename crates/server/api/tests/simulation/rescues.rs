@@ -248,6 +248,24 @@ fn the_last_result_of_a_cell_that_played_on_reaches_the_feed_and_searches() {
     }
 }
 
+/// The known issue `archive-misses-a-late-change`.
+#[test]
+#[should_panic(expected = "the feed lacks the result")]
+fn a_result_that_is_all_that_a_given_up_cell_stores_after_a_long_silence_reaches_the_feed() {
+    in_two_cells(async |lost, heir| {
+        let id = play(lost).await;
+        post(lost, id, "pause", json!({})).await;
+        give_up(heir);
+        sleep(ms(2 * SETTLED_WITHIN)).await;
+        assert_eq!(objects(lost, "live/0").await, []);
+        stop_amid_archiving(lost, id, "json").await;
+        sleep(ms(SETTLED_WITHIN)).await;
+        assert_eq!(status(heir, id).await.cut_off, None);
+        let events = events(heir, &mut String::new(), id).await;
+        assert!(events.iter().any(|it| it.1), "the feed lacks the result");
+    });
+}
+
 #[test]
 fn a_search_is_incomplete_until_the_rescue_is_over() {
     in_two_cells(async |lost, heir| {

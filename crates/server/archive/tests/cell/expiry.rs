@@ -126,6 +126,25 @@ async fn a_match_that_the_store_has_dated_too_early_is_kept_for_its_retention() 
     .await;
 }
 
+/// The known issue `archive-misses-a-late-change`.
+#[tokio::test]
+#[should_panic(expected = "it expired on the day that it was stored")]
+async fn an_old_match_that_the_store_has_dated_too_early_is_kept_from_when_it_was_stored() {
+    let (site, mut imported) = (Site::new().await, other(1));
+    imported.0.result.as_mut().unwrap().ended_unix_s = Some(days_ago(31));
+    site.run(async |cell| cell.host(0).offer(imported).await.unwrap()).await;
+    let files = misdate(site.object("replays"));
+    site.plant(&format!("cells/0/hosts/9.1.1.77.{}", 30 * DAY_S * 1000), "");
+    site.run_keeping([BRIEFLY; 3], async |_| {
+        // The first sweep comes within moments, and the next only in hours.
+        for _ in 0..600 {
+            assert!(files.iter().all(|it| it.exists()), "it expired on the day that it was stored");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    })
+    .await;
+}
+
 /// Returns once the feed has been swept. The hosts sleep for hours before a sweep, and those are skipped.
 async fn sweep_feed(site: &Site) {
     // The second sweep begins after the first has ended.

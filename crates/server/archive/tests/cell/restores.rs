@@ -331,3 +331,37 @@ async fn a_backup_from_before_an_upgrade_has_its_mark_voided() {
     })
     .await;
 }
+
+/// The known issue `archive-misses-a-late-change`, as is the next.
+#[tokio::test]
+#[should_panic(expected = "the match gets a 404")]
+async fn a_store_that_is_copied_back_with_an_old_match_last_denies_nothing() {
+    let site = Site::new().await;
+    let files = ["json", "replay"].map(|it| site.file(it));
+    site.run(async |cell| {
+        cell.host(0).add(9).await.unwrap();
+        cell.host(0).offer(other(1)).await.unwrap();
+    })
+    .await;
+    // Everything else has arrived.
+    files.iter().for_each(|it| fs::remove_file(it).unwrap());
+    site.run(async |cell| assert!(!cell.host(0).denies(ID).await, "the match gets a 404")).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the attachment gets a 404")]
+async fn a_store_that_has_lost_the_last_attachment_of_a_host_that_has_stopped_denies_nothing() {
+    let site = Site::new().await;
+    site.run(async |cell| {
+        cell.host(0).archive().attach(ID, Attachment::Network, "lost".into()).await.unwrap();
+    })
+    .await;
+    // That is all that a store goes back by, if the host has stopped before its next check-in.
+    fs::remove_dir_all(site.object("replays")).unwrap();
+    site.run(async |cell| {
+        let host = cell.host(0);
+        let found = host.archive().find_attachment(&host, ID, Attachment::Network).await;
+        assert_ne!(found.unwrap(), Lookup::Absent, "the attachment gets a 404");
+    })
+    .await;
+}

@@ -6,16 +6,17 @@ use crate::lab::{Lab, text, until};
 use crate::retirement::two_cells;
 use crate::saves::post;
 use crate::upgrades::await_format;
+use ironfield_loadtest::cluster::ChildGuard;
 use ironfield_protocol::format::Format;
 use serde_json::{Value, json};
 
 const LOST: [u32; 3] = [21, 22, 23];
 
-#[test]
-fn a_cell_that_has_only_the_store_which_the_lost_one_has_left_is_not_its_heir() {
+/// Cell 2 moves from the store of cell 1 to that of cell 3, and is then lost.
+fn lose_a_cell_that_has_moved() -> (Lab, ChildGuard) {
     let mut lab = Lab::new(false);
     let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
-    let _etcd = start_etcd(&lab, "etcd", ports);
+    let etcd = start_etcd(&lab, "etcd", ports);
     let [old, new] = ["old", "new"].map(|it| format!("{}/{it}", lab.store.url()));
     lab.store.restart().unwrap();
     for id in [11, 12, 13, 21, 22, 23, 31, 32, 33] {
@@ -45,7 +46,12 @@ fn a_cell_that_has_only_the_store_which_the_lost_one_has_left_is_not_its_heir() 
         (later.as_secs() > 1).then_some(())
     });
     LOST.into_iter().for_each(|host| lab.kill(host));
+    (lab, etcd)
+}
 
+#[test]
+fn a_cell_that_has_only_the_store_which_the_lost_one_has_left_is_not_its_heir() {
+    let (lab, _etcd) = lose_a_cell_that_has_moved();
     let await_refusal = |words: &str| {
         until(words, || {
             let output = lab.run(11, "admin retire-cell 2 --accept-loss");
@@ -59,6 +65,19 @@ fn a_cell_that_has_only_the_store_which_the_lost_one_has_left_is_not_its_heir() 
     until("the right cell takes the order", || {
         lab.run(31, "admin retire-cell 2 --accept-loss").status.success().then_some(())
     });
+}
+
+/// The known issue `archive-misses-a-late-change`.
+#[test]
+#[should_panic(expected = "the wrong cell has taken the order")]
+fn a_cell_with_the_store_that_the_lost_one_has_left_is_not_its_heir_though_no_other_answers() {
+    let (mut lab, _etcd) = lose_a_cell_that_has_moved();
+    [31, 32, 33].into_iter().for_each(|host| lab.kill(host));
+    let output = until("a verdict", || {
+        let output = lab.run(11, "admin retire-cell 2 --accept-loss");
+        (output.status.success() || text(&output).contains("does not share")).then_some(output)
+    });
+    assert!(!output.status.success(), "the wrong cell has taken the order");
 }
 
 #[test]
