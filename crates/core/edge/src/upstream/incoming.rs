@@ -50,7 +50,9 @@ impl Edge {
                 return Ok(());
             }
             ToEdge::Pong { connected } => {
-                self.upstreams.entry(host).and_modify(|upstream| upstream.pong(now, connected));
+                if self.upstreams.get_mut(&host).is_some_and(|it| it.pong(now, connected)) {
+                    self.end_pushes(now, host);
+                }
                 return Ok(());
             }
             ToEdge::Paths { prompt, late } => {
@@ -299,7 +301,7 @@ impl Edge {
         if turn.number() > feed.ring.next() || turn.number() == TurnNumber::MAX {
             return Err(Malformed::BadMessage);
         }
-        feed.push(now, turn, &self.conns);
+        feed.push(now, turn, &self.conns, self.advice.is_short_of_time(now));
         self.counts.turns_received += 1;
         let is_only_watched = !feed.views.is_empty() && feed.players().next().is_none();
         self.turns_for_spectators += u64::from(is_only_watched);
