@@ -14,7 +14,8 @@ The whole burst did not fit this machine, so the runs are smaller:
 - **A fifth:** `--scale 0.2`, with the fault at 10 s for 14 s. One run of each build, beside other work with a load of 50.
 - **Duels:** all 12,000 matches with two seats each, and all the spectators, with the fault at 10 s for 11 s. One run of each build, on a quiet machine.
 
-Both builds had no link-time optimisation. **Each figure is one run,** and the second run of duels had a machine that was about a fifth slower,
+Neither build had link-time optimisation. With duels, the new one also had other work of the same day on edges and clients, which may move the gaps and joins.
+**Each figure is one run,** and the second run of duels had a machine that was about a fifth slower,
 even in the kernel's unchanged code. A pair of runs with one seat a match, at a load of 85, had commits of 80 to 96 ms at the median in calm play
 with either build, and showed nothing. Nor did one run of the old build at a quarter of the size, which held 85 unplanned elections.
 
