@@ -18,6 +18,9 @@ impl Session {
             && let Some(standby) = self.standby.take(now, &mut self.out)
         {
             self.route.promote(now, standby, &self.ticket, Start::Turn(next), &mut self.out);
+            if !self.standby.is_beside_primary() {
+                self.route.doubt_standby(now);
+            }
         }
         if self.route.is_edge_overloaded(now) {
             self.standby.put_off_dial(now);
