@@ -66,7 +66,7 @@ The ramp-up of the second trial began before `admin init`, so each shard's first
 
 ## The rehearsal and its control
 
-[docs/league.md](../docs/league.md) has the rehearsal's figures. [The control](../benchmark-results/100-two-core-machines-rehearsal-control.json) followed on the same machines, with the same faults. It is a control only: its bots are not free.
+[The report](../benchmark-results/100-two-core-machines-rehearsal.json) has the rehearsal's figures. [The control](../benchmark-results/100-two-core-machines-rehearsal-control.json) followed on the same machines, with the same faults. It is a control only: its bots are not free.
 
 | | The rehearsal | The control |
 |---|---|---|
