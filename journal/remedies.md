@@ -57,6 +57,21 @@ Nodes gossip the use of their processors, which needs format 5. A cell in format
 
 ## On real processes
 
-Three hosts had one core each, and were filled until admission refused. The players were games on the C SDK, over UDP. **The build was unoptimised, and other work kept the machine's 32 cores at a load of 45 to 110,** so the counts mean more than the times. Each row is one run.
+Three hosts had one core each, and were filled until admission refused. The players were games on the C SDK, over UDP. **The build was the development one, and other work kept the machine's 32 cores at a load of 45 to 110,** so the counts mean more than the times. Each row is one run.
 
-RESULTS
+| Scene | Build | Players | Result |
+|---|---|---|---|
+| The second stop of a rolling restart: the players of the two hosts that are left | Before | 6,225 | 6,224 and 1 |
+| | Before | 9,665 | 9,654 and 11 |
+| | Standbys try once | 7,895 | 5,308 and 2,586 |
+| | The same, with the SDK of 0.4 | 10,670 | 5,097 and 5,573 |
+| | After | 6,605 | 3,028 and 3,576 |
+| A kill, and then a rolling restart of all three | Before admission was mended, so a quarter too full | 8,555 | Splits within 5% of even, and no gap over 1.1 s. **In the last restart 214 inputs took up to 3 s, which breaks P7.** That was not traced |
+| | The same | 8,370 | Splits within 4%, gaps up to 0.8 s, inputs up to 1 s |
+| | After | 4,980 | Gaps and inputs up to 0.5 s. A host had been shunned 20 s before the kill, which so left 4,430 and 550 |
+| A host is added, and another is decommissioned at once | After | 5,650 | 2,125 and 2,135, and 1,390 on the new host |
+| A dead host is replaced: the new one's players two minutes later | Before admission was mended | 9,565 | 2,078, after 2,229 moves. A stall of 1.6 s closed 918 of the standbys that were on their way |
+| | After | 6,300 | **176,** after 404 moves, and balancing had only just begun. A stall of 1.3 s probably began its minute of waiting anew |
+
+So the needless moves are gone, and a replacement leads its share of the groups within a minute. **That it has its players within two minutes was not shown.**
+A gateway that was filled beside idle hosts was shunned by neither build, so that rule rests on its unit test.

@@ -16,7 +16,8 @@ Nodes gossip how much of their processors they use themselves, and how much is n
 
 ## Test
 
-`idle_hosts_shun_a_starved_host_and_not_one_that_is_merely_busy`, `a_shunned_host_keeps_its_clients_unless_every_peer_has_room` and `an_overloaded_hosts_clients_do_not_flee_to_an_overloaded_gateway`.
+`idle_hosts_shun_a_starved_host_and_not_one_that_is_merely_busy`, `a_shunned_host_keeps_its_clients_unless_every_peer_has_room` and `a_shunned_host_keeps_its_clients_if_they_would_go_to_a_full_gateway`.
+The seed is `an_overloaded_hosts_clients_do_not_flee_to_an_overloaded_gateway`, but other changes of timing had made it pass before this fix.
 
 ## Cost
 
