@@ -55,7 +55,7 @@ fn the_next_coordinator_does_not_give_out_the_room_that_the_last_has_just_given(
 
 #[test]
 fn matches_that_are_slow_to_be_made_keep_their_room() {
-    let taken = taken(Some(("/leader", ms(7000))), async |world| {
+    let taken = taken(Some(("/core", ms(3500))), async |world| {
         let later = async {
             sleep(ms(6000)).await;
             world.lock().slow_calls = None;
