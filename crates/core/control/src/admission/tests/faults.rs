@@ -25,6 +25,8 @@ struct Cell {
     shown: u64,
     /// The matchmaker stops at this many.
     wanted: u64,
+    /// A host with more players than this is short of packets.
+    link_carries: u64,
 }
 
 impl Cell {
@@ -39,6 +41,7 @@ impl Cell {
             seats: 0,
             shown: 0,
             wanted: u64::MAX,
+            link_carries: u64::MAX,
         };
         cell.grow_to(hosts);
         cell
@@ -91,8 +94,14 @@ impl Cell {
         for (node, host) in self.nodes.iter_mut().zip(&mut self.hosts).filter(|it| it.0.serving) {
             host.worked += self.cost * players as u32 * percent / 100;
             let (load, edge) = (load(node), host.worked);
-            load.effort =
-                host.meter.measure(at, || Reading { at, edge, players, ..Reading::default() });
+            let link = 1000 * u64::from(players > self.link_carries);
+            load.effort = host.meter.measure(at, || Reading {
+                at,
+                edge,
+                link,
+                players,
+                ..Reading::default()
+            });
             load.groups = host.meter.measure_groups(at, &[size]);
             (load.players, load.socket_clients) = (players, players / 1000);
             load.seat_turns_max = host.limit.kept();
@@ -181,6 +190,25 @@ fn a_full_cell_takes_no_more_after_all_its_hosts_restart_at_once() {
     cell.run(3, 0);
     cell.run(60, 100);
     assert!(cell.seats <= full + full / 100, "{full} became {}", cell.seats);
+}
+
+#[test]
+#[should_panic(expected = "no host remembers the limit")]
+fn a_full_cell_takes_no_more_after_all_its_hosts_restart_though_its_players_return_late() {
+    let mut cell = Cell::full();
+    let full = cell.seats;
+    (0..3).for_each(|host| cell.kill(host));
+    cell.nodes.iter_mut().for_each(|node| node.serving = true);
+    cell.run(20, 0);
+    assert!(cell.seats <= full + full / 100, "no host remembers the limit");
+}
+
+#[test]
+#[should_panic(expected = "a link's limit is learnt only by passing it")]
+fn a_new_cell_takes_no_more_players_than_two_of_its_three_links_carry() {
+    let mut cell = Cell { link_carries: 2000, ..Cell::new(3, 140) };
+    cell.run(60, 100);
+    assert!(cell.seats <= 4000, "a link's limit is learnt only by passing it");
 }
 
 #[test]
