@@ -16,6 +16,8 @@ use ironfield_server_listener::{
     AUTHENTICATION_TIMEOUT, HEAD_BYTES_MAX, IDLE_TIMEOUT, Places, Standing,
 };
 use ironfield_server_net::{Faults, Traffic};
+use ironfield_server_rpc::lane::Lane;
+use ironfield_server_rpc::resource::Resource;
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -45,9 +47,11 @@ const UNKEPT_REST: Duration = Duration::from_millis(1);
 /// A connection that sends this much and shows no key is closed. HTTP/2 would hold a megabyte for it.
 const READ_WITHOUT_KEY_MAX: usize = 128 << 10;
 
+/// Where descriptors allow, a key can open a connection for each request of its quota before it sends the first.
 pub fn places() -> Places {
     let all = ironfield_server_net::Descriptors::shares().api;
-    Places { all, unkept: all / 2 }
+    let quota = Resource::Request.max_for_one_key(Lane::Main);
+    Places { all, unkept: quota.clamp(all / 2, all * 7 / 8) }
 }
 
 pub async fn serve(node: Arc<Node>, listener: TcpListener, tls: bool) {

@@ -28,9 +28,9 @@ pub struct Places {
 }
 
 impl Places {
-    /// If more connections that are not kept are being served, a newcomer ends one of them with no answer.
+    /// If more connections that are not kept are being served, a newcomer may end one of them with no answer.
     pub fn unkept_served(self) -> usize {
-        self.unkept * 3 / 4
+        self.unkept.min(self.all / 2) * 3 / 4
     }
 }
 

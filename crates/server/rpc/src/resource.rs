@@ -53,7 +53,7 @@ impl Resource {
             // The two lanes of a key of each scope must fit within the limits that are named below.
             Resource::CoreCall if lane == Lane::Background => 128,
             Resource::ForwardedCall if lane == Lane::Background => 64,
-            // Half of the connections are for callers that have shown no key. A key of each scope
+            // At least half of the connections are for callers that have shown no key. A key of each scope
             // takes an eighth, which leaves an eighth for other nodes.
             Resource::Connection => Descriptors::shares().api / 8,
             Resource::Stream => 4096,

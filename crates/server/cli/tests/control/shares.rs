@@ -186,6 +186,24 @@ fn more_requests_than_a_node_has_places_for_are_each_answered() {
     }
 }
 
+#[test]
+fn a_caller_may_open_a_connection_for_each_of_many_requests_before_it_sends_any() {
+    let lab = Lab::new(false).with_cell("");
+    let key = client(&lab, Scope::ReadOnly).key;
+    let request = format!("GET /v1/key HTTP/1.0\r\nAuthorization: Bearer {key}\r\n\r\n");
+    let connect = |_| TcpStream::connect(lab.servers[&1].api).unwrap();
+    let mut sockets =
+        Vec::from_iter((0..(Descriptors::shares().api * 2 / 3).min(400)).map(connect));
+    // The node has taken them all in once it answers the last.
+    for at in [sockets.len() - 1, 0] {
+        let socket = &mut sockets[at];
+        socket
+            .write_all(request.as_bytes())
+            .and_then(|()| socket.read_exact(&mut [0; 12]))
+            .expect("it is answered");
+    }
+}
+
 /// If each held its slot until the frozen host was given up, the last would be refused for waiting too long.
 #[test]
 fn a_crowd_of_listings_does_not_queue_for_a_host_that_is_known_to_be_down() {
