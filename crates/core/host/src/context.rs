@@ -4,12 +4,14 @@ use crate::api::call::{Health, RecordWait};
 use crate::cell::Cell;
 use crate::cell::failure_detector::FailureDetector;
 use crate::cell::formats::Formats;
+use crate::cell::full_edges::FullEdges;
 use crate::cell::incarnation::Incarnation;
 use crate::cell::reach::Reach;
 use crate::cell::register::Register;
 use crate::feeds::Feeds;
+use crate::group::block::IndexedBlock;
 use crate::ids::{SegmentId, SegmentNumber};
-use crate::interface::{Block, Config, Job, Stats};
+use crate::interface::{Config, Job, Stats};
 use crate::outbox::Outbox;
 use crate::pending::Pending;
 use crate::raft::catch_up::CatchUpBudget;
@@ -65,6 +67,7 @@ pub struct Context {
     pub cell: Cell,
     pub failure_detector: FailureDetector,
     pub reach: Reach,
+    pub full_edges: FullEdges,
     pub beats: BeatTimer,
     pub formats: Formats,
     pub segments: Segments,
@@ -73,7 +76,7 @@ pub struct Context {
     /// The matches about which the archive has been asked, and has yet to answer.
     pub questions: BTreeSet<MatchId>,
     pub uploader: Uploader,
-    pub blocks: Cache<(MatchId, SegmentNumber), Block>,
+    pub blocks: Cache<(MatchId, SegmentNumber), IndexedBlock>,
     pub snapshots: Cache<(MatchId, PackedDigest), Bytes>,
     pub cohorts: Cohorts,
     pub stats: Stats,
@@ -112,6 +115,7 @@ impl Context {
             cell: Cell::new(&config),
             failure_detector: FailureDetector::new(config.failure_timeout, now),
             reach: Reach::default(),
+            full_edges: FullEdges::default(),
             beats: BeatTimer::default(),
             formats: Formats::new(config.format_max),
             segments: Segments::new(segments),

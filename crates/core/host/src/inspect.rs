@@ -6,7 +6,7 @@
 pub use crate::cell::ages::{Age, Ages, Past};
 pub use crate::cell::decisions::Verdict;
 pub use crate::cell::incarnation::Incarnation;
-pub use crate::raft::log::{Entry, Log};
+pub use crate::raft::log::{Body, Entry, Log};
 pub use crate::raft::members::{Change, Members};
 pub use crate::raft::position::Position;
 pub use crate::recovery::answer::{Answer, Holding, Tombstone};
@@ -28,6 +28,8 @@ pub struct ActiveReplica<'a> {
     pub group: GroupId,
     pub leads: bool,
     pub log: &'a Log,
+    /// The index of the last entry that it has applied.
+    pub applied: u64,
     /// The term from which the log must have a `Hold`, or 0.
     pub hold_from: u64,
 }

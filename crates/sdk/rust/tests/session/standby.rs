@@ -187,6 +187,18 @@ fn a_standby_that_is_slow_to_welcome_is_kept_while_other_edges_are_tried() {
     assert!(rig.conns[STANDBY].open);
 }
 
+/// Only neighbours in a list of edges are kept in different zones.
+#[test]
+fn a_standby_at_a_new_home_is_not_waited_for_long_since_it_may_have_died_with_its_zone() {
+    let mut rig = with_standby();
+    rig.say(PRIMARY, ServerMessage::Home { edges: vec![edge(9), edge(3)] });
+    rig.say(2, ServerMessage::Alive);
+    rig.live(PRIMARY, 5);
+    rig.wait(700);
+    assert!(has_said_hello(&rig, 2) && rig.conns[2].open);
+    assert_eq!(rig.conns.get(3).map(|it| it.node), Some(3));
+}
+
 #[test]
 fn a_player_that_is_not_heard_tries_its_standby_and_soon_a_new_connection() {
     let mut rig = with_standby();
@@ -369,6 +381,25 @@ fn no_turn_is_late_during_a_pause() {
 }
 
 #[test]
+fn an_idle_standby_is_pinged_every_ten_seconds_and_one_at_home_every_five() {
+    fn pings_in(rig: &mut Rig, primary: usize, standby: usize, turns: u32) -> usize {
+        for _ in 0..turns {
+            rig.say(standby, ServerMessage::Alive);
+            rig.live(primary, 1);
+        }
+        let is_ping = |it: &&ClientMessage| matches!(it, ClientMessage::Ping { .. });
+        rig.conns[standby].messages().iter().filter(is_ping).count()
+    }
+    assert_eq!(pings_in(&mut with_standby(), PRIMARY, STANDBY, 610), 6);
+
+    let mut rig = Rig::with(Some(SEAT), true);
+    rig.hang_up(0);
+    rig.welcome(1);
+    assert_eq!(next_dial(&mut rig, 1), 1);
+    assert_eq!(pings_in(&mut rig, 1, 2, 51), 1);
+}
+
+#[test]
 fn a_standby_that_is_refused_or_stops_answering_is_replaced() {
     let mut rig = with_standby();
     assert_eq!(next_dial(&mut rig, PRIMARY), 3);
@@ -474,6 +505,42 @@ fn a_standby_that_is_accepted_during_an_attempt_takes_the_seat_when_that_fails()
     rig.live(STANDBY, 15);
     let is_hello = |it: &ClientMessage| matches!(it, ClientMessage::Hello { .. });
     assert!(rig.conns[STANDBY].messages().iter().any(is_hello));
+}
+
+#[test]
+fn a_congested_edge_may_be_silent_for_twice_as_long_as_it_has_lately_been() {
+    let is_hello = |message: &ClientMessage| matches!(message, ClientMessage::Hello { .. });
+    let has_moved = |rig: &Rig| rig.conns[STANDBY].messages().iter().any(is_hello);
+    let mut rig = with_standby();
+    rig.say(PRIMARY, ServerMessage::Advice { is_congested: true, down: Vec::new() });
+    for silent_ms in [800, 1400, 2500, 4500] {
+        rig.say(STANDBY, ServerMessage::Alive);
+        rig.wait(silent_ms / 2);
+        rig.say(STANDBY, ServerMessage::Alive);
+        rig.wait(silent_ms / 2);
+        assert!(!has_moved(&rig), "it fled from a silence of {silent_ms} ms");
+        rig.say(PRIMARY, ServerMessage::Alive);
+    }
+    for _ in 0..61 {
+        rig.say(STANDBY, ServerMessage::Alive);
+        rig.wait(100);
+    }
+    assert!(has_moved(&rig));
+}
+
+#[test]
+fn no_standby_is_dialled_while_the_edge_is_congested_and_slow() {
+    let mut rig = Rig::with(Some(SEAT), true);
+    rig.welcome(PRIMARY);
+    rig.live(PRIMARY, 1);
+    rig.say(PRIMARY, ServerMessage::Advice { is_congested: true, down: Vec::new() });
+    for _ in 0..50 {
+        rig.wait(500);
+        rig.live(PRIMARY, 1);
+    }
+    assert_eq!(rig.conns.len(), 1);
+    rig.say(PRIMARY, ServerMessage::Advice { is_congested: false, down: Vec::new() });
+    assert_eq!(next_dial(&mut rig, PRIMARY), 2);
 }
 
 fn advise(rig: &mut Rig, conn: usize, down: &[u32]) {
