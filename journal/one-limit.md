@@ -53,6 +53,7 @@ These are all the runs, in development builds, on 32 cores with a load average o
 | Spectators come to 300 duels: the mean busy ratio without and with them | Too few were admitted | 0.66 and 0.55; 0.72 and 0.73. With none, 0.70 and 0.76. In two more runs too few were admitted |
 
 Three hosts that shared one core were 1.03 to 1.19 busy when they were full, in three of four runs, and 1.11 before the change. We guess that the machine's other work had made their seats costlier since they were admitted.
+With the same inputs, 2,000 seats took 31 and 45% of a core at one turn a second, and 68% in both runs at ten. So six turns a second is about right as the least charge.
 The burst of 12,000 matches was run only in the model.
 
 ## What it costs
