@@ -124,6 +124,12 @@ pub fn leave_evidence_aside(lab: &Lab, host: u32, cell: u16, archive: &str) -> P
 
     let is_state = |it: &PathBuf| it.to_string_lossy().contains(".state-");
     let state = disk::files(&archive).into_iter().find(is_state).unwrap();
+    // Until its writer has checked in again, that would rightly take the loss of this object for a restored store.
+    let modified = |it: &PathBuf| fs::metadata(it).and_then(|it| it.modified()).ok();
+    let check_ins = archive.join(format!("cells/{cell}/hosts"));
+    until("the state's writer has checked in", || {
+        disk::files(&check_ins).into_iter().find(|it| modified(it) > modified(&state))
+    });
     let (draft, kept) =
         (lab.path("draft"), aside(&host).join(state.strip_prefix(&archive).unwrap()));
     fs::rename(&state, &draft).unwrap();
