@@ -60,7 +60,7 @@ The burst of 12,000 matches was run only in the model.
 
 - An idle cell takes its whole limit in ten seconds, and no longer at once. `seats_free` shows the whole.
 - A cell does not use new hosts while a member is down or shunned, or for 30 s afterwards, unless it is idle. A full cell that doubles takes up to a minute to use them.
-- A cell with one dedicated gateway takes only the players that this gateway can carry. They all went there before too.
+- A cell with one dedicated gateway takes only the players that this gateway can carry, of [those whose transport it offers](bugs/an-unused-gateway-limited-its-cell.md). They all went there before too.
 - For 5 s after a change of coordinator, creates beyond the share wait.
 - Format 5 has one more field in gossip, and the call `hold`. In formats 3 and 4 a restarted host begins from its own estimate, and a reservation lapses after 5 s.
 

@@ -57,9 +57,12 @@ impl Headroom {
 
         let mut headroom = Headroom { skew_percent: skew.unwrap_or(100), ..Headroom::default() };
         for tier in Tier::all(nodes) {
-            // Edges account only for their own players' turns.
-            let own =
-                if tier.has_edges { sum(&tier.nodes, |it| it.effort.players) } else { players };
+            // Edges that take all new players account only for their own players' turns. Others grow with the cell.
+            let own = if tier.takes_all_players() {
+                sum(&tier.nodes, |it| it.effort.players)
+            } else {
+                players
+            };
             let part = |all: u64| (all * own).checked_div(players).unwrap_or(all);
             let resources = Resource::all(&tier.nodes, part(held), part(played));
             let [edges, ..] = &resources;

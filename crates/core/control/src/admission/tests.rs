@@ -1,6 +1,7 @@
 mod faults;
 mod overfilling;
 mod spectators;
+mod transports;
 
 use crate::admission::capacity::Capacity;
 use crate::admission::costs::{Costs, RAW_UDP, STREAM, UDP};
@@ -13,7 +14,7 @@ use ironfield_core_host::GroupSize;
 use ironfield_core_membership::load::{Effort, GroupLoad, Load, NodeLimits, NodeLoad};
 use ironfield_protocol::limits::packets_per_s;
 use ironfield_protocol::{CellId, Time};
-use ironfield_protocol::{GroupId, NodeInfo};
+use ironfield_protocol::{EdgeAddress, GroupId, NodeInfo};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,8 +33,9 @@ fn node(machine: usize, clients: u64, rooms: u64) -> NodeLoad {
         ..NodeLimits::default()
     };
     let load = Some(Arc::new(Load { limits, ..Load::default() }));
+    let edge = EdgeAddress { tls: (clients > 0).then(String::new), ..EdgeAddress::default() };
     NodeLoad {
-        info: NodeInfo { machine, peer_address, ..NodeInfo::default() },
+        info: NodeInfo { machine, peer_address, edge, ..NodeInfo::default() },
         serving: true,
         load,
     }
