@@ -83,3 +83,11 @@ fn full_gateways_stop_a_cell_though_its_hosts_offer_more_transports() {
     nodes[3..].iter_mut().for_each(|gateway| connect(gateway, 0, 5000));
     assert_eq!(seats_free(&nodes), 0);
 }
+
+/// Passes send every player to it. They must stop doing so before admission can count the hosts.
+#[test]
+#[should_panic(expected = "the gateway limits the cell")]
+fn a_small_gateway_for_every_transport_leaves_the_hosts_room_in_use() {
+    let nodes = cell_of(BOTH, &[(BOTH, 250)]);
+    assert!(seats_free(&nodes) >= seats_free(&nodes[..3]), "the gateway limits the cell");
+}
