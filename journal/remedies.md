@@ -54,6 +54,8 @@ Nodes gossip the use of their processors, which needs format 5. A cell in format
 - **`health` waited for any new host of a busy cell,** though adding one makes nothing less safe. It now works out what the others would carry.
 - **After a `Home` that named the present edge, the first attempt of a failover went to that edge.** A renewed pass had the same fault. Games with the SDK of 0.4 still do so when they have no standby, and race the next edge after 1.4 s.
 - **Only hosts were asked for room,** but a `Move` lists gateways first. The overload seed 73012434 showed that.
+- **A dead node's crowd got a gateway shunned before the death was noticed,** in `the_clients_of_slow_edges_do_not_take_them_for_dead`. We first blamed late beats that outlast an overload, and a rule for those changed nothing.
+  The verdict came at the overload's start. No node is now accused once another's report is overdue, after 180 ms, where that took 350.
 
 ## On real processes
 

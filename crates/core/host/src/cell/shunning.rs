@@ -36,8 +36,9 @@ const TOO_BUSY_FOR: Duration = Duration::from_secs(5);
 /// A report or an accusation counts for this long. Both are repeated every 150 ms or sooner.
 const FRESH_FOR: Duration = Duration::from_millis(1000);
 
-/// While a node has been silent for this long, its clients may be crowding some edges more than others.
-const BURST_AFTER: Range<Duration> = Duration::from_millis(350)..Duration::from_secs(5);
+/// While a node has been silent for this long, its clients may be crowding some edges more than others. It begins as soon as
+/// a report is overdue, since an edge that the crowd overloads is slow within a fifth of a second.
+const BURST_AFTER: Range<Duration> = Duration::from_millis(180)..Duration::from_secs(5);
 
 /// How long a node stays shunned after it was last slow. That doubles with each relapse.
 const TERM: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(320);
