@@ -36,6 +36,7 @@ before the first release.
 | [slowness](slowness.md) | Timeouts follow measured delays, so that slowness causes no election loop. |
 | [shunning](shunning.md) | Threads time their own beats, and the hosts do without a node that is much later than its peers. |
 | [crowded-cells](crowded-cells.md) | A slow node keeps its clients if its peers have lately been slow too. |
+| [remedies](remedies.md) | Shunning, draining and going home move load only to where there is room. |
 | [placement](placement.md) | A degraded host costs only itself, and two hosts can found a group. |
 | [cells](cells.md) | A cluster grows by cells, and nothing on a turn's path waits for etcd. |
 | [membership](membership.md) | A process has one view of who is in the cluster. |
@@ -47,6 +48,7 @@ before the first release.
 | [last-copies](last-copies.md) | What proves that a silent host has the last copy of nothing. |
 | [decommission](decommission.md) | The cell itself removes a host that is to leave, and its id can be used again. |
 | [admission](admission.md) | A cell takes only what it could carry with one machine gone. |
+| [one-limit](one-limit.md) | Every host keeps one limit, which rises only on evidence. |
 | [balance](balance.md) | The lowest host moves replicas, leaders and then players to where there is less work. |
 | [zones](zones.md) | A zone is lost like one machine, and may return on blank disks. |
 | [regions](regions.md) | A cell may span three regions, and a failover costs six round trips. |
@@ -135,6 +137,7 @@ before the first release.
 | [local-play](local-play.md) | A local match runs the servers' own room, and a bad network is imitated inside the session. |
 | [hidden-tabs](hidden-tabs.md) | In a hidden tab, a worker keeps time for the client and the runner. |
 | [overload-at-the-door](overload-at-the-door.md) | An overloaded edge keeps its players, and refuses new callers for almost nothing. |
+| [bending-under-overload](bending-under-overload.md) | Why an overloaded edge lost its players and let nobody back in, above all over TLS. |
 
 ## Matches and the API
 
@@ -159,6 +162,9 @@ before the first release.
 | [bystanders](bystanders.md) | Who feels a dead machine, where the cores go meanwhile, and why TLS cannot be made much cheaper. |
 | [moves-and-searches](moves-and-searches.md) | Why the burst over TLS got worse: late standbys, crowded moves and searches. It has the roofline. |
 | [spreading-moves](spreading-moves.md) | Why a dead machine's clients moved all at once, the end of the guests' class, and both bursts beside version 0.3. |
+| [burst-costs](burst-costs.md) | A burst is short of processor time on both sides, so less is done in it. It has the latest table of where the time goes. |
+| [takeover](takeover.md) | The replica thread's long steps in a takeover, a return and a compaction, and what shortened each. |
+| [cost-of-a-turn](cost-of-a-turn.md) | What a match-turn costs edges and clients, call by call, and what each saving gained. |
 | [peak-load](peak-load.md) | Zones, regions and large matches hold at full size, and the bursts still miss. |
 | [seats](seats.md) | A match has 1 to 250 seats, and one of up to eight keeps its bytes. |
 | [smoothness](smoothness.md) | Clients report their stalls, the leader adds them up, and replicas keep a timeline in memory. |
@@ -191,6 +197,7 @@ before the first release.
 | [thousand-machines](thousand-machines.md) | Slow first packets, and a procedure that fits 1,000 machines. |
 | [dress-rehearsal](dress-rehearsal.md) | Bots that may leave a starved machine, the rule for their own times, the size of a cell, and the stores. |
 | [run-on-1000](run-on-1000.md) | The questions for the largest run, and why it was not made. |
+| [what-the-league-pays-for](what-the-league-pays-for.md) | What standbys, moves and live copies cost small machines, and a run on 100 that dropped nobody. |
 | [a-machines-share](a-machines-share.md) | What a two-core machine's share of the league costs, by thread and by packet, and what cut it. |
 | [one-core-runs](one-core-runs.md) | The league on up to 100 one-core machines, which carried 35% of their share. |
 | [deployment](deployment.md) | The runbook's commands are run as written, under systemd and in a container. |

@@ -7,13 +7,16 @@ These lists were in the changelog, and keep the words of their time, which [the 
 - [One damaged piece cost a rescue every later turn](bugs/a-damaged-piece-cost-a-rescue-every-later-turn.md).
 - [A drain counted a learner as a voter](bugs/a-drain-counted-a-learner.md).
 - [A C# serialiser that threw was vouched for as an empty state](bugs/a-failed-serialiser-was-vouched-for.md).
+- [A false suspicion pushed turns for a whole second](bugs/a-false-suspicion-pushed-turns-for-a-second.md).
 - [A fast clock made readers wait for batches that had expired](bugs/a-fast-clock-made-readers-wait-for-expired-batches.md).
+- [A flood was taken for a link's limit](bugs/a-flood-was-taken-for-a-links-limit.md).
 - [A force-close deleted its group's live copy unread](bugs/a-force-close-deleted-the-live-copy-unread.md).
 - [A fork blamed a forgery's victim, who had left its parent](bugs/a-fork-blamed-a-forgerys-victim-who-had-left.md).
 - [A fork of a fork blamed a player who had only loaded a forged snapshot](bugs/a-fork-of-a-fork-blamed-a-forgerys-loader.md).
 - [One seat withdrew a fork's first snapshot, and nothing was flagged](bugs/a-forks-first-snapshot-was-withdrawn-unseen.md).
 - [A fork stayed paused for a player who was back](bugs/a-forks-pause-waited-for-a-report-of-no-turn.md).
 - [A smooth fork's timeline had its parent's no-show](bugs/a-forks-timeline-had-its-parents-no-show.md).
+- [An edge's freeze counted against a seat](bugs/a-freeze-counted-against-a-seat.md).
 - [A full store was never swept](bugs/a-full-store-was-never-swept.md).
 - [A late write of each high-water mark hid backups](bugs/a-late-high-water-mark-hid-backups.md).
 - [A removal that was held up ousted a host that had returned](bugs/a-late-removal-ousted-a-returned-host.md).
@@ -26,17 +29,26 @@ These lists were in the changelog, and keep the words of their time, which [the 
 - [A new cell trusted a restored etcd, and made matches twice](bugs/a-new-cell-trusted-a-restored-etcd.md).
 - [Each new leader began every absence again, so a quitter could escape its forfeit](bugs/a-new-leader-began-each-absence-again.md).
 - [A node held at format 3 showed defaults for another cell's match](bugs/a-node-held-at-format-3-showed-defaults.md).
+- [A path's first loss could hold turns up for 300 ms, and jitter choked a large match](bugs/a-paths-first-loss-broke-the-rate.md).
 - [A host that had been paused went on hearing a dead one](bugs/a-paused-host-heard-a-dead-one.md).
 - [Every replay got a 404 after a move to a prefix with `ñ` or `~`](bugs/a-prefix-was-percent-encoded.md).
 - [A cell that was refused for its number had already written to the real cell's archive](bugs/a-refused-cell-wrote-to-anothers-archive.md).
 - [A no-show forfeited in a fork, though its substitute had come](bugs/a-relieved-no-show-forfeited-in-a-fork.md).
+- [A timeline called a reload after a desync a lost connection](bugs/a-reload-was-called-a-lost-connection.md).
 - [A replaced replica force-closed a group that had two intact disks](bugs/a-replaced-replica-force-closed-a-group.md).
+- [A full cell's new host got no players, while the others' all moved](bugs/a-replacement-got-no-players.md).
 - [A rescue made a batch that was too large to store](bugs/a-rescue-made-a-batch-too-large-to-store.md).
+- [A rolling restart put all of a full cell's players on one host](bugs/a-rolling-restart-crowded-one-host.md).
+- [A rush of costly seats overfilled an idle cell](bugs/a-rush-of-costly-seats-overfilled-an-idle-cell.md).
+- [In a rush, every host gave out the whole room](bugs/a-rush-was-admitted-by-every-host.md).
 - [A search called itself complete during a rescue](bugs/a-search-was-complete-during-a-rescue.md).
 - [A second successor deleted replays that the first would have kept](bugs/a-second-heir-forgot-the-firsts-retention.md).
 - [A second import reached no reader and no search](bugs/a-second-import-reached-no-reader.md).
 - [A second look at a lost cell deleted its live copies unread](bugs/a-second-look-deleted-live-copies-unread.md).
+- [A segment of an undone history stayed on a disk](bugs/a-segment-of-an-undone-history-stayed.md).
 - [A host that started beside a slow store never used it](bugs/a-slow-store-was-never-used.md).
+- [A stall, or a new coordinator, let a full cell take more](bugs/a-stall-raised-the-admission-limit.md).
+- [A player whose standby died with its zone waited 1.5 s](bugs/a-standby-died-with-its-zone.md).
 - [A store that lost its last seconds went unnoticed](bugs/a-store-lost-its-last-seconds.md).
 - [Archived matches got a 404 while an emptied store was copied back](bugs/a-store-that-was-being-copied-back-denied-matches.md).
 - [A store's wrong date expired fresh results and replays](bugs/a-stores-wrong-date-expired-fresh-results.md).
@@ -50,10 +62,13 @@ These lists were in the changelog, and keep the words of their time, which [the 
 - [A cell of 0.3 was closed without a wait for its keys](bugs/an-old-cell-was-closed-without-waiting-for-its-keys.md).
 - [After the datagram key was retired, games lost their standbys and each failover took over 2 s](bugs/an-old-connection-hid-a-retired-datagram-key.md).
 - [After a move in format 3, a host of 0.3 never passed `health`](bugs/an-old-host-waited-for-a-read-back.md).
+- [An overloaded edge lost its players, and let nobody back in](bugs/an-overloaded-edge-let-nobody-back-in.md).
 - [An overloaded UDP edge served nobody](bugs/an-overloaded-udp-edge-served-nobody.md).
+- [An unused gateway limited its cell](bugs/an-unused-gateway-limited-its-cell.md).
 - [A browser that uploaded a snapshot was disconnected](bugs/an-upload-made-one-long-message.md).
 - [In format 3, backups passed beside a missing or stale mark](bugs/backups-passed-in-format-3.md).
 - [A browser with WebTransport did not notice that its WebSocket was dead](bugs/copies-hid-a-dead-websocket.md).
+- [Creates within a key's quota were closed with no answer](bugs/creates-were-closed-with-no-answer.md).
 - [`destroyed --machine` did nothing, with status 0, at a host that had just started](bugs/destroyed-did-nothing-at-a-new-host.md).
 - [`destroyed` was accepted for a machine that other hosts were in contact with](bugs/destroyed-was-believed-beside-a-running-gateway.md).
 - [`ironfield dev` served a caller who had no key with the operator's](bugs/dev-lent-its-key.md).
@@ -61,6 +76,7 @@ These lists were in the changelog, and keep the words of their time, which [the 
 - [In format 3, `decommission` lost the matches of two hosts that were cut off in turn](bugs/format-3-removed-hosts-that-had-met-again.md).
 - [One address with no ticket locked everybody out of WebTransport](bugs/hang-ups-filled-webtransport.md).
 - [`health --all` passed though the store or a whole cell had missed a step of a rotation](bugs/health-missed-the-stores-keys.md).
+- [Idle hosts counted as room for the gateways' players](bugs/idle-hosts-counted-as-room-for-gateways-players.md).
 - [After the archive had moved, two nodes got the same id](bugs/ids-began-again-after-a-move.md).
 - [A joining node sent the operator's key to a server outside the cluster](bugs/join-trusted-the-games-issuers.md).
 - [Hosts that had joined kept a retention that had been removed](bugs/joined-hosts-kept-a-removed-retention.md).
@@ -73,12 +89,15 @@ These lists were in the changelog, and keep the words of their time, which [the 
 - [A game with its own sockets was never told that it could not join](bugs/own-sockets-never-heard-of-a-failed-join.md).
 - [One seat's padding ended a fork, or kept a match from being forked](bugs/padding-in-a-parent-ended-its-fork.md).
 - [Pages of long-lived matches took gigabytes of a host, and stopped the export for good](bugs/pages-were-bounded-by-seats.md).
+- [Players were dropped while every edge was full](bugs/players-were-dropped-while-every-edge-was-full.md).
 - [One address with no key held up a node's API by asking for its public files](bugs/public-files-held-the-api-up.md).
 - [A retired key still overwrote the archive, through a write that it had begun](bugs/retired-key-finished-a-write.md).
 - [The clients of one process trapped once their states came to 4 GiB](bugs/saved-states-filled-webassemblys-memory.md).
+- [Shunning sent clients to full machines, and took a busy node for a starved one](bugs/shunning-sent-clients-to-full-machines.md).
 - [The store's log let its reader sign any request, and anybody could fill it](bugs/stores-log-gave-signatures-away.md).
 - [A caller with no key took gigabytes of the store's memory](bugs/strangers-took-the-stores-memory.md).
 - [The Helm chart misread values, and so shortened a retention](bugs/the-chart-misread-values.md).
+- [The console misled its reader during an outage](bugs/the-console-misled-during-an-outage.md).
 - [The export read its keys only once](bugs/the-export-read-its-keys-once.md).
 - [The largest match's replay lost its ledger, and so its removals](bugs/the-largest-replay-lost-its-ledger.md).
 - [The TypeScript SDK aborted Node 20](bugs/the-sdk-aborted-node-20.md).

@@ -10,7 +10,7 @@ fn play(seed: u64, mix: &str) {
 #[test]
 #[should_panic(expected = "kind: State } is not in the archive")]
 fn a_desyncs_state_is_collected_though_its_players_edge_is_partitioned() {
-    play(58_003_727, "plain,desyncs,predict");
+    play(82_000_349, "plain,desyncs,predict");
 }
 
 #[test]
