@@ -57,6 +57,9 @@ const UNSTEADY_FOR: Duration = Duration::from_secs(300);
 /// A spell of slowness that has lasted this long will probably go on. Peers that have been prompt for as long then count as steady.
 const LASTING: Duration = Duration::from_secs(45);
 
+/// A verdict that a host learns of this soon after its start is older than the host, since a new cell has none yet.
+const INHERITED_WITHIN: Duration = Duration::from_secs(2);
+
 /// A spell ends with a break of this length.
 const SPELL_BREAK: Duration = Duration::from_secs(3);
 
@@ -87,6 +90,8 @@ pub struct Shunning {
     /// Each unsteady node's latest spell of slowness.
     spells: BTreeMap<NodeId, Range<Time>>,
     verdicts: BTreeMap<NodeId, Verdict>,
+    /// When this host first heard what another accuses.
+    first_heard: Option<Time>,
     /// A node that has not said counts as idle.
     pub processors: BTreeMap<NodeId, ProcessorUse>,
     /// The nodes that this host accuses.
@@ -156,6 +161,7 @@ impl Shunning {
     pub fn on_accusation(&mut self, now: Time, host: NodeId, accused: Vec<NodeId>) {
         self.has_news |= accused.iter().any(|node| !self.shunned.contains(node));
         self.accusations.insert(host, (accused, now));
+        self.first_heard.get_or_insert(now);
     }
 
     pub fn is_shunned(&self, node: NodeId) -> bool {
@@ -164,6 +170,16 @@ impl Shunning {
 
     pub fn shunned_since(&self, node: NodeId) -> Option<Time> {
         self.is_shunned(node).then(|| self.verdicts[&node].since)
+    }
+
+    /// The shunned nodes that are to lose their clients. An edge obeys any one host, so a host that has not seen how a
+    /// verdict came about leaves that to those which have.
+    pub fn losing_clients(&self) -> Vec<NodeId> {
+        let known_from = self.first_heard.map_or(Time::ZERO, |at| at + INHERITED_WITHIN);
+        let loses = |node: &NodeId| {
+            !self.keep_clients.contains(node) && self.verdicts[node].since >= known_from
+        };
+        self.shunned.iter().copied().filter(loses).collect()
     }
 
     /// The greatest lateness that this node has had in the last few seconds.
@@ -397,6 +413,18 @@ mod tests {
     fn idle_hosts_shun_a_starved_host_and_not_one_that_is_merely_busy() {
         assert_eq!(Scene::new().play(50, [5; 4], [5; 4]), [true, true]);
         assert_eq!(Scene::new().play(90, [5; 4], [5; 4]), [false, false]);
+    }
+
+    #[test]
+    fn a_host_that_has_just_started_moves_no_clients_on_the_others_verdict() {
+        let losing = |has_run_for| {
+            let mut scene = Scene::new();
+            scene.0.on_accusation(Time::ZERO, NodeId(3), Vec::new());
+            scene.1 += Duration::from_secs(has_run_for);
+            assert!(scene.play(30, [40; 4], [45; 4])[0]);
+            scene.0.losing_clients()
+        };
+        assert_eq!([0, 5].map(losing), [vec![], vec![NodeId(1)]]);
     }
 
     #[test]

@@ -61,9 +61,7 @@ impl Host {
 
     /// Tells an edge of this cell which shunned nodes are to lose their clients, if any are.
     pub(super) fn tell_of_shunned(&mut self, edge: EdgeId) {
-        let (cx, shunning) = (&self.cx, &self.cx.cell.shunning);
-        let mut nodes = shunning.shunned.clone();
-        nodes.retain(|node| !shunning.keep_clients.contains(node));
+        let (cx, nodes) = (&self.cx, self.cx.cell.shunning.losing_clients());
         if !nodes.is_empty()
             && let Some(Origin::Node(node)) = cx.feeds.origin_of(edge)
             && let Some(needs) = Needs::met_by(cx.out.edge_format(edge))
