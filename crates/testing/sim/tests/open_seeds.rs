@@ -27,9 +27,9 @@ fn a_force_closed_groups_damaged_segment_is_deleted() {
 }
 
 #[test]
-#[should_panic(expected = "GivenUp is false of host 2")]
+#[should_panic(expected = "GivenUp is false of host 3")]
 fn a_loss_that_is_accepted_amid_undos_stays_in_effect() {
-    play(58_020_132, "restarts,gentle,commands");
+    play(82_007_927, "restarts,gentle,commands");
 }
 
 #[test]
