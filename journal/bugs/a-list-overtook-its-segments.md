@@ -16,6 +16,9 @@ The turns that were in the list before may by then be in a later segment, which 
 A leader keeps an older list for as long as the store lacks a segment that was closed after it. A rescue that finds a gap also reads the older lists, and takes their turns last, after those of the newest list.
 A deposed leader no longer deletes its own last list because of a later leader's, whose segments it cannot know.
 
+A review of the first fix found that it kept only one tail for each count of turns, so a paused match's empty tail could replace its full one. All are kept now, and none whose list names a segment that the newest does not.
+A history that undetected backups have undone since the last segment still cannot be told from the match's own.
+
 The other way was to hold each list back until its segments are stored. That would hide new matches from a rescue for as long as the copy is behind.
 
 ## Test

@@ -49,10 +49,13 @@ test("one dead host is amber, and two are red on the page of a match that stands
 
 test("a frozen host is named, also when it is the one that serves the console", async (t) => {
   const { hosts, page } = await start(t);
-  await page
-    .locator("header.top")
-    .getByText(/Healthy|notice/)
-    .waitFor();
+  // A cell on one machine always has a notice.
+  await page.route("**/v1/cluster*", async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, json: { ...(await response.json()), notices: [] } });
+  });
+  await page.locator("header.top").getByText("Healthy").waitFor();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
   hosts[0]!.process.kill("SIGSTOP");
   await page.getByText("No contact with host 1").waitFor();
   assert.equal(await page.getByRole("alert").count(), 0, "no request has timed out yet");

@@ -28,8 +28,8 @@ const BATCH_BYTES_MAX: usize = 4 << 20;
 pub struct Rescue {
     matches: Vec<(Listed, Replay)>,
     bytes: u64,
-    /// The tails in older lists, by how many turns each vouches for. They stand in for segments that were never stored.
-    older_tails: BTreeMap<MatchId, BTreeMap<TurnNumber, Bytes>>,
+    /// The tails in older lists, each with how many turns it vouches for. They stand in for segments that were never stored.
+    older_tails: BTreeMap<MatchId, Vec<(TurnNumber, Bytes)>>,
 }
 
 impl Rescue {
@@ -90,10 +90,13 @@ impl Rescue {
                 extend(replay, turns, listed.turns);
             }
         }
-        let own = BTreeSet::from_iter(self.matches.iter().map(|it| it.0.status.id));
-        for older in piece.list.iter().filter(|it| own.contains(&it.status.id)) {
+        let own = BTreeMap::from_iter(self.matches.iter().map(|it| (it.0.status.id, &it.0)));
+        let is_of_its_history = |older: &&Listed| {
+            own.get(&older.status.id).is_some_and(|it| it.segments.starts_with(&older.segments))
+        };
+        for older in piece.list.iter().filter(is_of_its_history) {
             let tails = self.older_tails.entry(older.status.id).or_default();
-            tails.insert(older.turns, older.tail.clone());
+            tails.push((older.turns, older.tail.clone()));
         }
     }
 
@@ -101,7 +104,9 @@ impl Rescue {
     pub fn finish(mut self) -> impl Iterator<Item = (MatchStatus, Option<Replay>)> {
         self.matches.into_iter().map(move |(listed, mut replay)| {
             extend(&mut replay, &listed.tail, listed.turns);
-            for (turns, tail) in self.older_tails.remove(&listed.status.id).unwrap_or_default() {
+            let mut older_tails = self.older_tails.remove(&listed.status.id).unwrap_or_default();
+            older_tails.sort_by_key(|it| it.0);
+            for (turns, tail) in older_tails {
                 extend(&mut replay, &tail, turns.min(listed.turns));
             }
             let has_ended = listed.ending() == Ending::Result;

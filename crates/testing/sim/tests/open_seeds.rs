@@ -35,5 +35,5 @@ fn a_loss_that_is_accepted_amid_undos_stays_in_effect() {
 #[test]
 #[should_panic(expected = "the cell is not whole")]
 fn a_host_that_returns_soon_drops_every_replica_that_was_replaced() {
-    play(58_019_849, "growth,departures");
+    play(82_060_101, "growth,departures");
 }

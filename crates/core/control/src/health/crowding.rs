@@ -20,10 +20,13 @@ const ENOUGH_PERCENT: u64 = 80;
 /// A node is crowded once this share of its edge threads or its cores is in use, in percent. The rest is for the move itself.
 const CROWDED_FROM_PERCENT: u64 = 70;
 
+/// The same for a node that would be left with every player. Its effort may be from before it took the first half of those.
+const CROWDED_ALONE_FROM_PERCENT: u64 = 45;
+
 /// Whether a node would be crowded if it and some others, `sharers` in all, took the players of one like itself.
 fn would_be_crowded(Load { effort, limits, .. }: &Load, sharers: u64) -> bool {
-    let is_crowded =
-        |used, whole| 100 * (used + effort.edge / sharers) > CROWDED_FROM_PERCENT * whole;
+    let from = if sharers == 1 { CROWDED_ALONE_FROM_PERCENT } else { CROWDED_FROM_PERCENT };
+    let is_crowded = |used, whole| 100 * (used + effort.edge / sharers) > from * whole;
     is_crowded(effort.edge, 1000 * limits.edge_threads)
         || is_crowded(effort.total(), limits.processor())
 }

@@ -1,7 +1,7 @@
 //! What the store has of live matches, in case their cell is lost.
 
 use crate::cell::{Cell, create_call};
-use ironfield_core_archive::Rescue;
+use ironfield_core_archive::{Listed, Piece, Rescue};
 use ironfield_core_host::{Call, Input, Reply};
 use ironfield_protocol::api::{MatchStatus, Phase};
 use ironfield_protocol::format::Format;
@@ -148,6 +148,24 @@ fn a_rescue_takes_from_an_older_list_what_a_missing_segment_would_have_had() {
     };
     let [first, second] = [store_a_piece(), store_a_piece()];
     assert!(first > 0 && second == first, "{first} turns, and then {second}");
+
+    let stored = &cell.pieces[&id.group()];
+    let turns_from = |pieces: Vec<Piece>| {
+        let mut list = stored.values().next_back().unwrap().list.clone();
+        list.retain(|it| it.status.id == id);
+        let mut rescue = Rescue::rounds(list).remove(0);
+        pieces.iter().for_each(|it| rescue.add(it));
+        rescue.finish().next().unwrap().0.room.turns
+    };
+    let changed = |change: fn(&mut Listed)| {
+        let mut pieces = Vec::from_iter(stored.values().cloned());
+        pieces.iter_mut().flat_map(|it| &mut it.list).for_each(change);
+        pieces
+    };
+    // A match that is paused across a compaction is listed again with as many turns, and no tail.
+    assert_eq!(turns_from([changed(|_| {}), changed(|it| it.tail.clear())].concat()), first);
+    let of_another_history = |it: &mut Listed| it.segments.push((99, 1));
+    assert_eq!(turns_from(changed(of_another_history)), 0);
 
     cell.archive_is_down = false;
     cell.run_ms(5000);

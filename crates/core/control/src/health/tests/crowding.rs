@@ -41,8 +41,18 @@ fn health_waits_until_a_restarted_host_of_a_full_cell_has_players_again() {
 }
 
 #[test]
+fn health_waits_though_the_others_efforts_are_from_before_they_took_its_players() {
+    let mut cell = cell_with([0, 4200, 4200]);
+    let before = cell_with([2800; 3]);
+    for (report, before) in cell.reports.iter_mut().zip(before.reports).skip(1) {
+        report.load.effort = before.load.effort;
+    }
+    assert_eq!(crate::health::crowding::players_have_returned(&cell).len(), 1);
+}
+
+#[test]
 fn health_does_not_wait_for_players_in_a_quiet_cell_nor_for_ever() {
-    assert!(passes_with([0, 3000, 3000]));
+    assert!(passes_with([0, 1500, 1500]));
     assert!(passes_with([3400, 4300, 4300]));
     let mut cell = cell_with([0, 6000, 6000]);
     cell.reports[0].status.uptime_s = 180;
