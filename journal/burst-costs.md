@@ -8,7 +8,7 @@ So each change here removes work from that time. [The hosts' long steps](takeove
 ## How it was measured
 
 [The probes and switches](burst-costs.patch) apply to 579aa636, and began as those of an independent review of 0.4's speed. They follow one match in eight through every stage.
-Each of A, B and C is one sitting on a machine with 32 virtual cores of an AMD EPYC that ran nothing else. **Figures of two sittings cannot be compared:** the same calm play took 15% more time on A than on C.
+Each of A, B and C is one sitting on a machine with 32 virtual cores of an AMD EPYC that ran nothing else. **Figures of two sittings cannot be compared:** calm play took 15% more time on A than on C, with builds that differ by about 4%.
 Most runs are a *series*, with the burst's full load and a fault of 12 s each minute, between which the switches change. Each line is one fault. Times are in milliseconds.
 *Servers alone* runs from a bot's send until its turn is ready to read. Every build had the mended imitated disk, which saves the rig 0.7 cores and is no gain of the product's.
 
@@ -50,8 +50,8 @@ On C, a series over UDP with one change left out at a time. Under 0.4 s was stol
 
 - **One fault each proves little,** since three faults with nothing left out gave 129 to 170. Only the pairs and the standbys' pair of changes lie well outside that, for the servers alone.
 - **The probes show no gain in time,** and the alarms none in fetches. They stay because their tests show the packets that they save.
-- **Four changes left out together,** on B: 240 and 200 against 148 and 129 over UDP, and 258 and 258 against 175 and 214 over TLS.
-- **The hosts' changes,** with all else that came between 0c12c21e's trial and 579aa636, on C: the commit's p99 in the first two seconds went from 27 to 32, to 16 to 20. The servers' worst second after the return went from 130 to 136, to 113 to 130.
+- **Four changes left out together,** on B, with huge pages: 240 and 200 against 148 and 129 over UDP, and 258 and 258 against 175 and 214 over TLS.
+- **The hosts' changes,** with all else that came between B's build and C's, on C: the commit's p99 in the first two seconds was 16 to 20, against 27 to 32. The servers' worst second after the return had 113 to 130, against 130 to 136.
 - **The table of feeds is reserved at the start.** On B, single passes of an edge took 31 ms as it doubled. C had none over 30 ms in a failover.
 - **Pairs still begin at 60 ms while handshakes are overdue.** Without that, a simulated cold crowd broke P12 by 4 ms in one seed of 40.
 
@@ -74,5 +74,5 @@ On C, a series over UDP with one change left out at a time. Under 0.4 s was stol
 
 ## What stands in the way
 
-- **Over UDP,** the first 200 ms of a process's first fault. Each edge thread then opens a thousand feeds in fresh memory and writes to 1,300 standbys, and one thread's queue reached 110 ms. Later faults had 11 to 26. Slicing that would lengthen the hit players' gap, which is at its bound.
-- **Over TLS,** the load does not fit. Calm play leaves one or two idle cores on each side, and [four fifths of an edge's time is the kernel's](cost-of-a-turn.md), for one write and one acknowledgement a turn. On B, which was about 5% faster, the same load broke no promise in three faults; on C it broke P10 and P12.
+- **Over UDP,** the first 200 ms of a process's first fault. Each edge thread then opens a thousand feeds in fresh memory and writes to 1,300 standbys, and one thread's queue reached 110 ms. Later faults had 11 and 25 over their first two seconds. Slicing that would lengthen the hit players' gap, which is at its bound.
+- **Over TLS,** the load does not fit. Calm play leaves one or two idle cores on each side, and [four fifths of an edge's time is the kernel's](cost-of-a-turn.md), for one write and one acknowledgement a turn. On B, with huge pages and bots that took 5% less time, the same load broke no promise in three faults; on C it broke P10 and P12.

@@ -21,3 +21,8 @@ Standbys go back, a `Move` lists the edges with room and binds the client, and `
 ## Cost
 
 A busy cell's rolling restart takes about 30 s more for each node, and `health` waits up to three minutes for a replacement. A drain takes up to 3 s more. Games with the SDK of 0.4 keep their standbys where they are, so they can still split 2 to 1.
+
+## What an independent test then found
+
+`health` still passed with the restarted host empty, and the next stop left 6,661 of 7,020 players on one host. The wait began only if a peer would be over 70% busy, by efforts that are some seconds old,
+and a cell at its admission limit sits just there. A peer that would be left with every player now counts as crowded from 45%. `health_waits_though_the_others_efforts_are_from_before_they_took_its_players` shows it.
