@@ -2,6 +2,8 @@
 
 **The problem.** When the host with 20,000 clients died, 0.4's bystanders had a p99 of 295 to 427 ms in their worst second over UDP, and 351 to 482 over TLS. The aim is 130.
 
+**The result.** **Both rows still miss their bounds.** TLS is better in every run. Over UDP [the final runs](#the-final-runs) show no gain beyond 0.4's own range, and joins are slower.
+
 **The cause** is no single slow step. For a second and a half the dead host's players cost two or three times what they did, on cores that had a fifth to spare. The bots run out first, and then single edge threads.
 So each change here removes work from that time. [The hosts' long steps](takeover.md) and [the cost of a turn](cost-of-a-turn.md) have their own entries.
 
@@ -71,6 +73,30 @@ On C, a series over UDP with one change left out at a time. Under 0.4 s was stol
 
 - **That a move is what costs.** No function of a move has 0.05 cores. A player costs as much while its standby carries it, from 0.2 s on: a write apart, a visit in each sweep, its inputs twice, its probes and its fetches.
 - **That the machine which builds could also measure.** Its hypervisor took up to 13 of 32 cores under this load.
+
+## The final runs
+
+`scripts/acceptance` ran each row unshortened, on a fourth such machine. The builds took turns, each with its own bots, and these are all twelve runs. 7da5f99f had the mended imitated disk too. There were no probes, so no figure for the servers alone.
+
+| Row | Build | Stolen, s | First two seconds; the worst | Bystanders' longest gap | Hit gap p99, longest | Join p99 | Violations | µs a match-turn | Bytes a player-turn |
+|---|---|---|---|---|---|---|---|---|---|
+| `burst-udp` | 036e46a9 | 1 | 169, 182; 202 | 278 | 309, 459 | 2,227 | 0 | 99.8 | 92.2 |
+| | | 2 | 146, 155; 155 | 278 | 335, 384 | 2,310 | 0 | 99.7 | 92.2 |
+| | | 8 | 138, 143; 188 | 148 | 283, 315 | 2,138 | 0 | 94.8 | 92.3 |
+| | 7da5f99f | 3 | 186, 191; 195 | 234 | 317, 397 | 1,978 | 0 | 99.3 | 92.5 |
+| | | 4 | 230, 191; 230 | 231 | 318, 340 | 1,997 | 0 | 99.7 | 92.7 |
+| | | 0 | 143, 134; 143 | 194 | 287, 308 | 1,894 | 0 | 93.7 | 92.6 |
+| `burst-tls` | 036e46a9 | 2 | 161, 209; 288 | 292 | 364, 424 | 2,163 | 8: P10 | 116.2 | 139.9 |
+| | | 5 | 159, 242; 293 | 354 | 342, 502 | 2,195 | 2: P10 | 115.3 | 140.2 |
+| | | 2 | 166, 182; 263 | 290 | 334, 380 | 1,830 | 0 | 115.2 | 140.2 |
+| | 7da5f99f | 7 | 313, 298; 435 | 354 | 477, 558 | 2,061 | 663: P10 | 120.3 | 129.4 |
+| | | 2 | 278, 278; 331 | 339 | 408, 630 | 2,298 | 47: P10 | 116.9 | 139.2 |
+| | | 1 | 305, 298; 305 | 373 | 475, 650 | 2,234 | 2: P12 | 116.8 | 139.2 |
+
+- **Over UDP two figures are worse, and now miss bounds that 0.4 kept.** The join p99 is 250 to 310 ms longer in every pair, which was not traced. Bystanders' longest gap was 278 in two runs, probably from held turns.
+- **The savings in a turn's cost do not show over UDP,** so 0.4's 5% is not won back.
+- **The worst second was never the fault's over TLS, and only once over UDP.** Four of those five came 2 to 19 s after the return. They were not traced.
+- **Over TLS a player is sent 0.7% more bytes,** probably since fewer turns share a packet.
 
 ## What stands in the way
 
